@@ -1,5 +1,6 @@
 """Planned stops and resizes complete under load, and fail no statement."""
 
+import shutil
 import threading
 from contextlib import contextmanager
 
@@ -9,6 +10,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import run_in_background
 from harness.cluster import run_mppctl
+from harness.hosts import Hosts
 from harness.shards import list_shards, wait_for_removal
 
 ROW_COUNT = 400000
@@ -190,20 +192,62 @@ def test_returned_node_regains_its_leaderships_beside_an_open_writer(start_clust
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a node list that is edited back equals the outdated setting of a standby",
-)
-def test_configuration_can_return_to_the_list_that_a_resize_has_replaced(start_cluster):
-    cluster = start_cluster(2)
+@pytest.mark.parametrize("command", ["start", "restore"])
+def test_configuration_can_return_to_the_list_that_a_resize_has_replaced(
+    start_cluster, tmp_path, command
+):
+    cluster = start_cluster(2, max_node_count=3)
+    cluster.execute("CREATE TABLE parcels AS SELECT generate_series(1, 100) AS id")
     query = "SELECT name, host, port FROM mpp.nodes ORDER BY name"
-    configured_nodes = cluster.execute(query)
-    # As two resizes do that replace a node by one with another address.
+    original_nodes = cluster.execute(query)
+    original_config = (cluster.directory / "cluster.toml").read_text()
+    config_path = tmp_path / "edited.toml"
+    layout = ("--dir", cluster.directory, "--config", config_path)
+    cluster.resize(1)
+    config_path.write_text(
+        original_config.replace(f"= {cluster.port + 4}", f"= {cluster.port + 6}")
+    )
+    run_mppctl("resize", *layout)
+    cluster.set_node_count(2)
+    assert cluster.execute(query) != original_nodes
+    source = ()
+    if command == "restore":
+        run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+        source = ("--from", tmp_path / "backup")
+    cluster.stop()
+    if command == "restore":
+        shutil.rmtree(cluster.directory)
+    config_path.write_text(original_config)
+    run_mppctl(command, *layout, "--host=127.0.0.1", *source)
+    cluster.restart()
+    assert cluster.execute(query) == original_nodes
+    assert cluster.fetch_value("SELECT count(*) FROM parcels") == 100
+
+
+def test_promotion_reverts_node_address(tmp_path):
+    with Hosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.set_data_nodes(2)
+        hosts.start()
+        hosts.execute("CREATE TABLE parcels AS SELECT generate_series(1, 100) AS id")
+        query = "SELECT port FROM mpp.nodes WHERE name = 'data1'"
+        ((old_port,),) = hosts.execute(query)
+        for node in (hosts.coordinator, hosts.data_nodes[1]):
+            hosts.run("stop", node)
+        hosts.edit_config(f"port = {old_port - 1}", f"port = {old_port + 1}")
+        hosts.start()
+        hosts.coordinator.kill()
+        hosts.promote()
+        wait_until(lambda: hosts.execute("TABLE mpp.balance"))
+        assert hosts.execute(query) == [(old_port + 2,)]
+        assert hosts.execute("SELECT count(*) FROM parcels") == [(100,)]
+
+
+def test_outdated_node_list_does_not_undo_a_resize(start_cluster):
+    cluster = start_cluster(2)
+    # As two resizes on another machine do that replace a node by one with another address.
     node_list = cluster.fetch_value("SHOW mpp.data_nodes").replace(
         "data1=127.0.0.1", "data1=localhost"
     )
     cluster.execute(f"SELECT mpp.set_data_nodes('{node_list}', '')")
-    cluster.stop()
-    run_mppctl("start", "--dir", cluster.directory, "--timeout=30", check=False)
-    assert cluster.execute(query) == configured_nodes
+    cluster.restart()
+    assert cluster.fetch_value("SELECT host FROM mpp.nodes WHERE name = 'data1'") == "localhost"

@@ -3,15 +3,15 @@
 **Found by.** The independent test of the operator's tools.
 
 **Symptom.** After the ports were changed back to those from before a resize, the coordinator dialed
-other ports than its configuration had.
+other ports than its configuration had. So did a backup that was restored with that list.
 
 **Cause.** The layout keeps the hashes of replaced lists, because a standby or a restarted server
-may still have one as its setting. They were never removed.
+may still have one as its setting. The coordinator could not tell such a setting from an edit.
 
-**Fix.** They are removed when a configuration changes the stored list. A list that is edited back
-without any other edit in between still equals an outdated setting, and is ignored.
+**Fix.** `mppctl start` can: it has the stored configuration. When an address or a zone changes, it
+leaves the new list in a marker file of the acting coordinator, which then stores it whatever its
+hash. A restore does the same. The first attempt only forgot the hashes at any other edit, which
+missed a list that was edited back directly.
 
-**Test.** `ClusterLayoutTest.ReplacedNodeListIsIgnoredUntilTheConfigurationChanges`.
-
-**Still open.** `test_configuration_can_return_to_the_list_that_a_resize_has_replaced` in
-`tests/test_planned_changes.py` is expected to fail for that remaining case.
+**Test.** `test_configuration_can_return_to_the_list_that_a_resize_has_replaced`, and
+`test_outdated_node_list_does_not_undo_a_resize` for the setting that must still be ignored.

@@ -4,5 +4,9 @@ namespace mpp {
 
 // Exists in a restored coordinator's data directory until its dispatcher has loaded the layout.
 inline constexpr char kRestoredLayoutMarkerName[] = "mpp_restored_layout";
+// Has the value of mpp.data_nodes after the operator has edited an address or a zone, until the
+// dispatcher has stored that list. Unlike an outdated setting, it may equal one from before a
+// resize.
+inline constexpr char kEditedNodesMarkerName[] = "mpp_edited_nodes";
 
 }  // namespace mpp

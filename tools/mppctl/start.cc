@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/file_limit.h"
+#include "common/restore_marker.h"
 #include "mppctl/certificates.h"
 #include "mppctl/client_access.h"
 #include "mppctl/commands.h"
@@ -182,6 +183,19 @@ void keep_removed_nodes(const ClusterConfig& stored, const fs::path& directory,
   validate_config(config);
 }
 
+// The coordinator ignores a node list that a resize has replaced, unless this marks it as an edit.
+void mark_edited_nodes(const ClusterConfig& stored, const ClusterConfig& config,
+                       const std::vector<Server>& servers, const LaunchContext& context) {
+  const std::string stored_list = format_node_list(stored) + ",";
+  const std::string list = format_node_list(config);
+  if (stored_list.starts_with(list + ",") || (list + ",").starts_with(stored_list)) return;
+  for (const Server& server : servers) {
+    if (!is_acting_coordinator(server)) continue;
+    write_file(server.get_data_directory() / mpp::kEditedNodesMarkerName, list, 0600,
+               context.account);
+  }
+}
+
 }  // namespace
 
 LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
@@ -257,6 +271,7 @@ void start_cluster(const Options& options) {
                         context);
     }
   }
+  if (stored) mark_edited_nodes(*stored, config, local_servers, context);
   store_config(config, directory);
   if (!options.is_restoring) fs::remove(directory / kRestoreMarkerName);
   for (const Server& server : stopped_servers) {

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/serialization.h"
 
@@ -25,6 +26,14 @@ void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout
   }
   // The configuration has been edited since those lists, so one of them can only recur on purpose.
   if (hash_node_list(layout.nodes) != old_hash) layout.replaced_node_list_hashes.clear();
+}
+
+void apply_edited_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout) {
+  std::vector<uint64_t> hashes = std::exchange(layout.replaced_node_list_hashes, {});
+  hashes.push_back(hash_node_list(layout.nodes));
+  apply_configured_nodes(nodes, layout);
+  std::erase(hashes, hash_node_list(layout.nodes));
+  layout.replaced_node_list_hashes = std::move(hashes);
 }
 
 }  // namespace mpp

@@ -31,8 +31,8 @@ struct ClusterLayout {
   std::vector<BucketRange> bucket_ranges;
   // By node index.
   std::vector<ClusterNode> nodes;
-  // The hashes of the node lists that a resize has replaced. The configuration of a standby
-  // coordinator may still have one of them.
+  // The hashes of the node lists that a resize or an edit has replaced. The configuration of a
+  // standby coordinator may still have one of them.
   std::vector<uint64_t> replaced_node_list_hashes;
   // Every node that the current dispatcher has activated counts its votes from above this number.
   uint64_t first_vote_number = 0;
@@ -48,5 +48,9 @@ uint64_t hash_node_list(std::vector<ClusterNode> nodes);
 // Applies a coordinator's configuration to the stored node list. The configuration changes names,
 // addresses and zones, as after a restore. Only a resize adds, drains or removes nodes.
 void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout);
+
+// As apply_configured_nodes(), for a list that the operator has just edited. It applies even if it
+// was replaced before, and the lists that it replaces remain outdated.
+void apply_edited_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout);
 
 }  // namespace mpp

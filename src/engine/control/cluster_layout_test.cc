@@ -20,5 +20,16 @@ TEST(ClusterLayoutTest, ReplacedNodeListIsIgnoredUntilTheConfigurationChanges) {
   EXPECT_EQ(layout.nodes[0].host, "first");
 }
 
+TEST(ClusterLayoutTest, EditedNodeListOutdatesAllEarlierOnes) {
+  ClusterLayout layout{.nodes = make_nodes(3, "second"),
+                       .replaced_node_list_hashes = {hash_node_list(make_nodes(2, "first"))}};
+  apply_edited_nodes(make_nodes(3, "third"), layout);
+  apply_configured_nodes(make_nodes(2, "first"), layout);
+  apply_configured_nodes(make_nodes(3, "second"), layout);
+  EXPECT_EQ(layout.nodes[0].host, "third");
+  apply_edited_nodes(make_nodes(3, "second"), layout);
+  EXPECT_EQ(layout.nodes[0].host, "second");
+}
+
 }  // namespace
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #include "coordinator/cluster/dispatcher/layout_file.h"
 
 #include <filesystem>
+#include <fstream>
 
 #include "common/restore_marker.h"
 #include "common/serialization.h"
@@ -123,8 +124,15 @@ ClusterLayout load_layout() {
   // A restored cluster may have fewer copies than the original.
   if (std::filesystem::exists(kRestoredLayoutMarkerName)) {
     for (auto& targets : layout.targets) targets.resize(std::min(targets.size(), get_copy_count()));
+    apply_edited_nodes(get_configured_nodes(), layout);
     write_layout(layout);
     std::filesystem::remove(kRestoredLayoutMarkerName);
+  }
+  if (std::string list; std::getline(std::ifstream(kEditedNodesMarkerName), list) &&
+                        parse_node_list(list) == get_configured_nodes()) {
+    apply_edited_nodes(get_configured_nodes(), layout);
+    write_layout(layout);
+    std::filesystem::remove(kEditedNodesMarkerName);
   }
   has_mirrored_layout =
       std::ranges::any_of(layout.targets, [](const auto& targets) { return targets.size() > 1; });
