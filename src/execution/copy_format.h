@@ -106,12 +106,6 @@ struct CopyLineFormat {
   std::vector<uint8_t> is_always_quoted;
 };
 
-// Data node to session, when all rows of an ExportOperator are written.
-struct ExportReport {
-  uint64_t row_count = 0;
-  uint64_t byte_count = 0;
-};
-
 // The payload of the session's stream of chunks to a node.
 std::string encode_chunk(CopyChunk chunk);
 CopyChunk decode_chunk(std::string payload);
@@ -119,7 +113,7 @@ CopyChunk decode_chunk(std::string payload);
 // The session's streams to a CopyScanOperator have these ids; the reports use the plan node's own.
 constexpr uint32_t get_chunk_stream_id(uint32_t plan_node_id) { return plan_node_id | 1U << 31; }
 constexpr uint32_t get_defaults_stream_id(uint32_t plan_node_id) { return plan_node_id | 3U << 30; }
-// The session's stream to an ExportOperator, which has only an end marker.
+// The session's stream to an ExportOperator; see load/export_protocol.h.
 constexpr uint32_t get_commit_stream_id(uint32_t plan_node_id) { return plan_node_id | 1U << 31; }
 
 }  // namespace mpp

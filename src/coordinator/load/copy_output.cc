@@ -2,11 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "common/serialization.h"
-#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/load/export_publication.h"
 #include "coordinator/load/line_plan.h"
-#include "coordinator/load/source_nodes.h"
-#include "coordinator/load/write_execution.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/scan_plan.h"
 
@@ -131,13 +128,7 @@ class ExportDestination final : public RowDestination {
     const std::unique_ptr<DistributedQuery> query =
         DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)),
                                 state_.query->estate->es_snapshot, std::move(sources), is_analyzed);
-    const std::vector<Address> nodes = get_node_addresses(list_source_nodes(operation_.targets));
-    const std::unique_ptr<StreamReceiver> reports =
-        get_session_streams().open_receiver({query->get_query_id(), export_id}, nodes, [] {});
-    const std::unique_ptr<StreamSender> commit_stream = get_session_streams().open_sender(
-        {query->get_query_id(), get_commit_stream_id(export_id)}, nodes, [] {});
-    receive_reports(*query, *reports);
-    commit_stream->finish();
+    count_copied_rows(*state_.query, publish_export(*query, export_id, operation_.targets));
     Batch no_rows;
     query->fetch_batch(no_rows);
     is_published_ = true;
@@ -145,22 +136,6 @@ class ExportDestination final : public RowDestination {
   }
 
  private:
-  void receive_reports(DistributedQuery& query, StreamReceiver& reports) const {
-    while (true) {
-      check_for_interrupts();
-      Batch no_rows;
-      const FetchResult progress = query.try_fetch_batch(no_rows);
-      std::string payload;
-      const ReceiveResult result = reports.receive(payload);
-      if (result == ReceiveResult::kFinished) return;
-      if (result == ReceiveResult::kPayload) {
-        count_copied_rows(*state_.query, deserialize<ExportReport>(payload));
-      } else if (progress != FetchResult::kYielded) {
-        wait_for_messages();
-      }
-    }
-  }
-
   const CopyToStateData& state_;
   const ExportOperator& operation_;
   bool& is_published_;

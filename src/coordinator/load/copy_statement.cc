@@ -252,10 +252,12 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
       statement.is_program && !reads_on_nodes, reads_on_nodes ? supply_binary_header : nullptr,
       statement.attlist, statement.options);
   const uint64_t row_count = call_cpp([&] {
-    return CopyFeeder(state, reads_on_nodes
-                                 ? assign_sources(statement.filename, statement.is_program)
-                                 : std::vector<CopySource>())
-        .run_copy();
+    std::vector<CopySource> sources;
+    if (reads_on_nodes) sources = assign_sources(statement.filename, statement.is_program);
+    lock_source_files(sources, ShareLock);
+    const uint64_t copied_row_count = CopyFeeder(state, sources).run_copy();
+    unlock_source_files(sources, ShareLock);
+    return copied_row_count;
   });
   EndCopyFrom(state);
   table_close(relation, NoLock);

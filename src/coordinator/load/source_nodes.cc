@@ -3,11 +3,17 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
+
+extern "C" {
+#include "catalog/pg_extension_d.h"
+#include "storage/lmgr.h"
+}
 
 namespace mpp {
 namespace {
@@ -22,6 +28,16 @@ void check_source_node(NodeIndex node_index) {
                 "COPY with ON_NODES needs every data node, because each has a part of the data.",
                 "Start the node, or copy the data without ON_NODES.");
   }
+}
+
+// commit_pause.cc and shard_functions.cc use the subobjects 0 and 1.
+constexpr uint16 kSourceFilesSubobject = 2;
+
+void change_source_lock(std::span<const CopySource> sources, LOCKMODE mode,
+                        void (*change_lock)(Oid, Oid, uint16, LOCKMODE)) {
+  if (sources.empty() || sources[0].is_program) return;
+  const Oid key = hash_value(std::filesystem::path(sources[0].text).lexically_normal());
+  call_postgres([&] { change_lock(ExtensionRelationId, key, kSourceFilesSubobject, mode); });
 }
 
 }  // namespace
@@ -57,6 +73,14 @@ std::vector<NodeIndex> list_source_nodes(std::span<const CopySource> sources) {
     if (sources[index].node_name == get_data_nodes()[index].name) node_indexes.push_back(index);
   }
   return node_indexes;
+}
+
+void lock_source_files(std::span<const CopySource> sources, LOCKMODE mode) {
+  change_source_lock(sources, mode, LockSharedObject);
+}
+
+void unlock_source_files(std::span<const CopySource> sources, LOCKMODE mode) {
+  change_source_lock(sources, mode, UnlockSharedObject);
 }
 
 }  // namespace mpp

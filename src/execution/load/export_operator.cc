@@ -70,22 +70,27 @@ class Export final : public PhysicalOperator {
     outputs_.front().queue_bytes(std::move(bytes));
   }
 
-  bool try_step(NodeOutput::Step step) {
+  // Returns whether all outputs have completed `step_`, and the report is sent.
+  bool try_complete_step() {
+    ExportReport report{row_count_, byte_count_};
     bool is_complete = true;
-    for (NodeOutput& output : outputs_) is_complete &= output.try_step(step);
-    return is_complete;
+    for (NodeOutput& output : outputs_) is_complete &= output.try_step(step_, report);
+    if (!is_complete) return false;
+    std::string payload = serialize(report);
+    return reports_->send(0, payload, 1, step_ == ExportStep::kClose) != SendResult::kBlocked;
   }
 
-  // The session ends the commit stream once every node has reported.
+  // Does the steps that the session requests. Returns true after the last one.
   bool try_publish() {
-    if (!try_step(NodeOutput::Step::kFlush)) return false;
-    if (!is_reported_) {
-      std::string report = serialize(ExportReport{row_count_, byte_count_});
-      is_reported_ = reports_->send(0, report, 1, true) != SendResult::kBlocked;
+    while (true) {
+      if (!is_reported_) is_reported_ = try_complete_step();
+      if (!is_reported_) return false;
+      if (step_ == ExportStep::kClose) return true;
+      std::string payload;
+      if (commit_stream_->receive(payload) != ReceiveResult::kPayload) return false;
+      step_ = deserialize<ExportStep>(payload);
+      is_reported_ = false;
     }
-    std::string payload;
-    return commit_stream_->receive(payload) == ReceiveResult::kFinished &&
-           try_step(NodeOutput::Step::kPublish);
   }
 
   PlanNodeCounters& counters_;
@@ -97,6 +102,7 @@ class Export final : public PhysicalOperator {
   std::atomic<uint64_t> row_count_ = 0;
   std::atomic<uint64_t> byte_count_ = 0;
   bool is_input_finished_ = false;
+  ExportStep step_ = ExportStep::kFlush;
   bool is_reported_ = false;
 };
 

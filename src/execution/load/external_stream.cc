@@ -50,6 +50,12 @@ std::string_view get_file_sqlstate(int error_number) {
   }
 }
 
+void flush_parent_directory(const std::filesystem::path& path) {
+  // As in PostgreSQL, a directory that cannot be opened is not flushed.
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  if (access(directory.c_str(), R_OK) == 0) flush_path(directory);
+}
+
 }  // namespace
 
 ExternalStream::~ExternalStream() {
@@ -61,6 +67,7 @@ ExternalStream::~ExternalStream() {
   if (watchdog_descriptor_ >= 0) close(watchdog_descriptor_);
   if (descriptor_ >= 0) close(descriptor_);
   if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+  if (!is_committed_) restore_previous_file();
 }
 
 void ExternalStream::open_input() {
@@ -96,11 +103,12 @@ void ExternalStream::open_output() {
     if (!S_ISREG(status.st_mode)) return;
     close(std::exchange(descriptor_, -1));
   }
-  // The rename must replace the target of a symbolic link, and not the link.
+  // The rename must replace the target of a symbolic link, even a missing one, and not the link.
   std::error_code error;
   std::filesystem::path path = source_.text;
-  if (is_symlink(path, error)) {
-    path = canonical(path, error);
+  while (is_symlink(path, error)) {
+    check_is_running();
+    path = path.parent_path() / read_symlink(path, error);
     if (error) throw_stream_error("open", error.value());
   }
   std::string name = path.parent_path() / ".pg_mpp_copy.XXXXXX";
@@ -129,15 +137,57 @@ void ExternalStream::flush_output() {
   if (!temporary_path_.empty() && fsync(descriptor_) != 0) throw_stream_error("write to", errno);
 }
 
+void ExternalStream::withdraw_previous_file() {
+  if (temporary_path_.empty()) return;
+  // The predictable failures of publish_output() must occur while all nodes can still go back.
+  if (access(temporary_path_.c_str(), F_OK) != 0) throw_stream_error("replace", errno);
+  struct stat status;
+  if (lstat(final_path_.c_str(), &status) != 0) {
+    if (errno != ENOENT) throw_stream_error("replace", errno);
+    return;
+  }
+  if (S_ISDIR(status.st_mode)) throw_stream_error("replace", EISDIR);
+  std::string directory = final_path_.parent_path() / ".pg_mpp_previous.XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) throw_stream_error("replace", errno);
+  std::filesystem::path path = directory / final_path_.filename();
+  if (rename(final_path_.c_str(), path.c_str()) != 0) {
+    const int error_number = errno;
+    rmdir(directory.c_str());
+    throw_stream_error("replace", error_number);
+  }
+  previous_path_ = std::move(path);
+  flush_parent_directory(previous_path_);
+  flush_parent_directory(final_path_);
+}
+
 void ExternalStream::publish_output() {
   if (pid_ != 0) wait_for_program();
   if (temporary_path_.empty()) return;
   if (rename(temporary_path_.c_str(), final_path_.c_str()) != 0)
     throw_stream_error("replace", errno);
   temporary_path_.clear();
-  // As in PostgreSQL, a directory that cannot be opened is not flushed.
-  const std::filesystem::path directory = std::filesystem::absolute(final_path_).parent_path();
-  if (access(directory.c_str(), R_OK) == 0) flush_path(directory);
+  flush_parent_directory(final_path_);
+}
+
+void ExternalStream::close_output() {
+  if (!is_committed_) {
+    if (const int error_number = restore_previous_file())
+      throw_stream_error("restore", error_number);
+  } else if (!previous_path_.empty()) {
+    // The export is complete even if these fail.
+    unlink(previous_path_.c_str());
+    rmdir(previous_path_.parent_path().c_str());
+  }
+}
+
+int ExternalStream::restore_previous_file() {
+  if (previous_path_.empty()) return 0;
+  // A later export may have published its file since this one failed.
+  if (access(final_path_.c_str(), F_OK) == 0) return EEXIST;
+  if (rename(previous_path_.c_str(), final_path_.c_str()) != 0) return errno;
+  rmdir(previous_path_.parent_path().c_str());
+  previous_path_.clear();
+  return 0;
 }
 
 void ExternalStream::check_is_running() const {

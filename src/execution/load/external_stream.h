@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -12,7 +13,7 @@ namespace mpp {
 
 // A file or a program of COPY with ON_NODES, as either its input or its output. Methods block, and
 // throw Error after a failure or once `is_stopped` is set. The destructor kills the program, and
-// removes an output file that was not published.
+// removes an output file that was not published. export_protocol.h has the steps of an output.
 class ExternalStream {
  public:
   ExternalStream(const CopySource& source, const std::atomic<bool>& is_stopped)
@@ -30,10 +31,19 @@ class ExternalStream {
   void write_bytes(std::string_view bytes);
   // Makes the temporary file durable.
   void flush_output();
+  [[nodiscard]] bool has_temporary_file() const { return !temporary_path_.empty(); }
+  // Moves the file that the output replaces into a new directory beside it. The destructor moves it
+  // back, unless commit_output() was called.
+  void withdraw_previous_file();
+  void commit_output() { is_committed_ = true; }
   // Renames the temporary file, or ends the program's input and waits for its exit.
   void publish_output();
+  // Removes the withdrawn file after commit_output(), and otherwise moves it back.
+  void close_output();
 
  private:
+  // Returns 0 or the error number.
+  int restore_previous_file();
   void check_is_running() const;
   void wait_for_event(short event) const;
   [[noreturn]] void throw_stream_error(std::string_view action, int error_number) const;
@@ -50,7 +60,10 @@ class ExternalStream {
   pid_t pid_ = 0;
   // Empty unless the temporary file exists.
   std::string temporary_path_;
-  std::string final_path_;
+  std::filesystem::path final_path_;
+  // Empty unless the previous file is withdrawn.
+  std::filesystem::path previous_path_;
+  bool is_committed_ = false;
 };
 
 }  // namespace mpp

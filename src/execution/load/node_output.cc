@@ -1,6 +1,7 @@
 #include "execution/load/node_output.h"
 
 #include "common/error.h"
+#include "common/fault_point.h"
 #include "common/thread.h"
 #include "execution/load/external_stream.h"
 
@@ -8,6 +9,38 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{2} << 20;
+
+ExportReport run_step(ExportStep step, ExternalStream& stream) {
+  ExportReport report{.has_regular_file = stream.has_temporary_file()};
+  switch (step) {
+    case ExportStep::kWrite:
+      break;
+    case ExportStep::kFlush:
+      stream.flush_output();
+      break;
+    case ExportStep::kWithdraw:
+      try {
+        hit_fault_point("export_withdraw");
+        stream.withdraw_previous_file();
+      } catch (const Error& error) {
+        report.error = error.get_info();
+      }
+      break;
+    case ExportStep::kCommit:
+      hit_fault_point("export_commit");
+      stream.commit_output();
+      break;
+    case ExportStep::kPublish:
+      hit_fault_point("export_publish");
+      stream.publish_output();
+      break;
+    case ExportStep::kClose:
+      hit_fault_point("export_close");
+      stream.close_output();
+      break;
+  }
+  return report;
+}
 
 }  // namespace
 
@@ -46,30 +79,37 @@ bool NodeOutput::has_room() const {
   return queued_byte_count_ < kMaxQueuedBytes;
 }
 
-bool NodeOutput::try_step(Step step) {
+bool NodeOutput::try_step(ExportStep step, ExportReport& report) {
   const MutexLock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
-  requested_step_ = std::max(requested_step_, step);
+  requested_step_ = step;
   has_work_.notify_one();
-  return completed_step_ >= step;
+  if (completed_step_ != step) return false;
+  report.has_regular_file |= report_.has_regular_file;
+  if (report_.error) report.error = report_.error;
+  return true;
 }
 
 void NodeOutput::write_output() {
   ExternalStream stream(target_, is_stopped_);
   stream.open_output();
-  while (const std::optional<std::string> bytes = wait_for_work(Step::kFlush))
-    stream.write_bytes(*bytes);
-  stream.flush_output();
-  complete_step(Step::kFlush);
-  wait_for_work(Step::kPublish);
-  stream.publish_output();
-  complete_step(Step::kPublish);
+  for (ExportStep step = ExportStep::kWrite; step != ExportStep::kClose;) {
+    while (const std::optional<std::string> bytes = wait_for_work()) stream.write_bytes(*bytes);
+    step = get_requested_step();
+    ExportReport report = run_step(step, stream);
+    {
+      const MutexLock lock(mutex_);
+      completed_step_ = step;
+      report_ = std::move(report);
+    }
+    wake_();
+  }
 }
 
-std::optional<std::string> NodeOutput::wait_for_work(Step step) {
+std::optional<std::string> NodeOutput::wait_for_work() {
   MutexLock lock(mutex_);
   has_work_.wait(lock, [&]() MPP_REQUIRES(mutex_) {
-    return is_stopped_ || !chunks_.empty() || requested_step_ >= step;
+    return is_stopped_ || !chunks_.empty() || requested_step_ != completed_step_;
   });
   if (is_stopped_) throw Error(sqlstate::kQueryCanceled, "the COPY was cancelled");
   if (chunks_.empty()) return std::nullopt;
@@ -82,12 +122,9 @@ std::optional<std::string> NodeOutput::wait_for_work(Step step) {
   return bytes;
 }
 
-void NodeOutput::complete_step(Step step) {
-  {
-    const MutexLock lock(mutex_);
-    completed_step_ = step;
-  }
-  wake_();
+ExportStep NodeOutput::get_requested_step() const {
+  const MutexLock lock(mutex_);
+  return requested_step_;
 }
 
 }  // namespace mpp

@@ -8,6 +8,7 @@
 
 #include "common/mutex.h"
 #include "execution/copy_format.h"
+#include "execution/load/export_protocol.h"
 #include "network/stream.h"
 
 namespace mpp {
@@ -16,9 +17,6 @@ namespace mpp {
 // wait for a pipe. Thread-safe. The destructor discards an output that was not published.
 class NodeOutput {
  public:
-  // The thread does the steps in this order.
-  enum class Step : uint8_t { kWrite, kFlush, kPublish };
-
   // `wake` is called when has_room() or try_step() may have a new result.
   NodeOutput(const CopySource& target, WakeCallback wake);
   ~NodeOutput();
@@ -26,15 +24,16 @@ class NodeOutput {
   void queue_bytes(std::string bytes);
   // These two throw the Error of a step that has failed.
   [[nodiscard]] bool has_room() const;
-  // Lets the thread continue up to `step`, and returns whether it has completed that one.
-  // Precondition: all bytes are queued.
-  bool try_step(Step step);
+  // Lets the thread do `step`, and returns whether it has completed that one. If so, it sets
+  // has_regular_file and error in `report`, where they apply.
+  // Precondition: all bytes are queued, and the step requested before is complete.
+  bool try_step(ExportStep step, ExportReport& report);
 
  private:
   void write_output();
-  // Returns the next queued bytes, or nullopt once there are none and `step` is requested.
-  std::optional<std::string> wait_for_work(Step step);
-  void complete_step(Step step);
+  // Returns the next queued bytes, or nullopt once there are none and a step is requested.
+  std::optional<std::string> wait_for_work();
+  [[nodiscard]] ExportStep get_requested_step() const;
 
   const CopySource& target_;
   const WakeCallback wake_;
@@ -42,8 +41,10 @@ class NodeOutput {
   std::condition_variable has_work_;
   std::deque<std::string> chunks_ ABSL_GUARDED_BY(mutex_);
   size_t queued_byte_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  Step requested_step_ ABSL_GUARDED_BY(mutex_) = Step::kWrite;
-  Step completed_step_ ABSL_GUARDED_BY(mutex_) = Step::kWrite;
+  ExportStep requested_step_ ABSL_GUARDED_BY(mutex_) = ExportStep::kWrite;
+  ExportStep completed_step_ ABSL_GUARDED_BY(mutex_) = ExportStep::kWrite;
+  // The outcome of `completed_step_`, without counts.
+  ExportReport report_ ABSL_GUARDED_BY(mutex_);
   std::exception_ptr error_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;
