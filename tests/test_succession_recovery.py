@@ -1,6 +1,6 @@
 """From every stored state of the coordinator's pair, one command brings the cluster back."""
 
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 
 import psycopg
 import pytest
@@ -228,12 +228,3 @@ def test_standby_is_attached_without_alter_system(start_cluster):
     cluster = start_cluster(1, {"allow_alter_system": "off"})
     cluster.add_standby()
     assert cluster.fetch_value("SELECT state FROM mpp.standby") == "attached"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit does not await the replay")
-def test_query_on_the_standby_sees_every_acknowledged_commit(hosts):
-    wait_for_replay(hosts)
-    with hosts.connect(hosts.standby) as reader, hosts.standby.pause("startup"):
-        hosts.execute("INSERT INTO notes VALUES (1)")
-        with suppress(psycopg.OperationalError):
-            assert reader.execute("SELECT id FROM notes").fetchall() == [(1,)]

@@ -1,11 +1,13 @@
-# A query on the standby can miss an acknowledged commit
+# A query on the standby missed acknowledged commits
 
 - **Found by:** The independent test of the coordinator and its standby.
 - **Symptom:** Most heap reads on the standby missed a commit that had just returned.
 - **Cause:** Commits wait for the standby's flush, not its replay.
-- **Fix:** Open. With `remote_apply` for all commits, one query on the standby would block the
-  coordinator's commits for up to 30 s. PostgreSQL has no hook before a statement's snapshot, in
-  which the standby could wait instead, and a detached standby cannot know what it lacks. A writer
-  can set `synchronous_commit = remote_apply`.
-- **Test:** `tests/test_succession_recovery.py`,
-  `test_query_on_the_standby_sees_every_acknowledged_commit`, an expected failure.
+- **Fix:** The reader waits. It fetches the position of the last commit from the coordinator, or a
+  confirmation from most data nodes, waits for the replay, and advances its snapshot in place. That
+  costs a round trip for each message, and a standby that reaches neither answers only status queries.
+- **Rejected:** With `remote_apply` for all commits, one query on the standby blocks the coordinator's
+  commits for up to 30 s. Waiting only for the received WAL leaves a detached standby stale.
+  `hot_standby_feedback` would keep a waiting snapshot from blocking the replay, but delays the
+  coordinator's vacuum even while the standby is down; the session releases its xmin instead.
+- **Test:** `tests/test_standby_reads.py`.

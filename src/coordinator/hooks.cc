@@ -27,6 +27,7 @@
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/succession/read_confirmation.h"
+#include "coordinator/succession/replay_wait.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/succession/tablespace_check.h"
 #include "coordinator/write/transaction_writes.h"
@@ -211,6 +212,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   call_if_set(previous_hooks.observe_object, access, class_oid, object_oid, column_number,
               argument);
   if (access == OAT_FUNCTION_EXECUTE) request_function_confirmation(object_oid);
+  if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
   note_object_access(access, class_oid, object_oid, column_number);
   if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0) {
     update_local_label(object_oid);
@@ -240,6 +242,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       discard_distinct_counts();
       end_transaction(event == XACT_EVENT_COMMIT);
       unregister_transaction_snapshots();
+      reset_replay_wait();
   }
 }
 

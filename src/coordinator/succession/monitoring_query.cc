@@ -4,6 +4,7 @@
 #include <string_view>
 
 extern "C" {
+#include "access/transam.h"
 #include "catalog/catalog.h"
 #include "catalog/pg_authid_d.h"
 #include "catalog/pg_class_d.h"
@@ -47,6 +48,10 @@ constexpr std::string_view kMonitoringFunctionPrefixes[] = {"clock_timestamp",
                                                             "pg_wal_replay_",
                                                             "set_config"};
 
+bool is_extension_function(Oid function_oid) {
+  return std::string_view(get_namespace_name(get_func_namespace(function_oid))) == "mpp";
+}
+
 }  // namespace
 
 bool is_monitoring_query(const PlannedStmt& plan) {
@@ -62,13 +67,18 @@ bool is_monitoring_query(const PlannedStmt& plan) {
 }
 
 bool is_monitoring_function(Oid function_oid) {
-  if (func_volatile(function_oid) != PROVOLATILE_VOLATILE ||
-      std::string_view(get_namespace_name(get_func_namespace(function_oid))) == "mpp")
+  if (func_volatile(function_oid) != PROVOLATILE_VOLATILE || is_extension_function(function_oid))
     return true;
   const std::string_view name = get_func_name(function_oid);
   return name != "pg_get_sequence_data" &&
          std::ranges::any_of(kMonitoringFunctionPrefixes,
                              [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+bool may_run_query(Oid function_oid) {
+  if (func_volatile(function_oid) == PROVOLATILE_VOLATILE) return false;
+  if (function_oid >= FirstNormalObjectId) return !is_extension_function(function_oid);
+  return std::string_view(get_func_name(function_oid)).find("_to_xml") != std::string_view::npos;
 }
 
 }  // namespace mpp

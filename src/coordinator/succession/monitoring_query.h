@@ -13,5 +13,7 @@ namespace mpp {
 // that status views join. Each function that it calls must be checked too.
 bool is_monitoring_query(const PlannedStmt& plan);
 bool is_monitoring_function(Oid function_oid);
+// Returns whether a function that is not volatile may read tables with its caller's snapshot.
+bool may_run_query(Oid function_oid);
 
 }  // namespace mpp

@@ -49,11 +49,13 @@ PartnerLink::~PartnerLink() {
   thread_.join();
 }
 
-void PartnerLink::set_partner(std::string connection_string, std::string standby_name) {
+void PartnerLink::set_partner(std::string connection_string, std::string standby_name,
+                              std::string own_name) {
   const MutexLock lock(mutex_);
   if (connection_string != connection_string_) observation_.partner.reset();
   connection_string_ = std::move(connection_string);
   standby_name_ = std::move(standby_name);
+  own_name_ = std::move(own_name);
 }
 
 SuccessionObservation PartnerLink::take_observation() {
@@ -99,6 +101,10 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
     if (connection_string != connection_string_) return;
     if (status.state.role == SuccessionRole::kStandby && status.state.own_name == standby_name_) {
       confirm_round(round_number);
+    } else if (status.state.role < SuccessionRole::kStandby &&
+               status.state.standby_name == own_name_ &&
+               status.history_state == HistoryState::kConfirmed) {
+      report_commit_position(round_number, status.commit_position);
     }
     observation_.partner = std::move(status);
     observation_.is_partner_shut_down = false;

@@ -21,7 +21,8 @@ class PartnerLink {
 
   // `connection_string` is libpq's. An answer confirms a round only if it comes from a standby
   // with `standby_name`.
-  void set_partner(std::string connection_string, std::string standby_name);
+  // It reports a commit position only if it comes from the coordinator of the standby `own_name`.
+  void set_partner(std::string connection_string, std::string standby_name, std::string own_name);
   // Returns an observation in which only the fields about the partner are set.
   SuccessionObservation take_observation();
 
@@ -36,6 +37,7 @@ class PartnerLink {
   Mutex mutex_;
   std::string connection_string_ ABSL_GUARDED_BY(mutex_);
   std::string standby_name_ ABSL_GUARDED_BY(mutex_);
+  std::string own_name_ ABSL_GUARDED_BY(mutex_);
   SuccessionObservation observation_ ABSL_GUARDED_BY(mutex_);
   // The last failure in the log, which is not repeated. Only the thread uses it.
   std::string logged_failure_;

@@ -25,6 +25,7 @@ namespace {
 
 // A waiting session checks this often for an interrupt and for a detachment.
 constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr std::chrono::milliseconds kMaxReportAge{500};
 
 // An increasing number in shared memory. std::atomic::wait does not work between processes, and a
 // thread cannot wait on a latch.
@@ -36,6 +37,8 @@ class WaitableCounter {
     ++change_count_;
     syscall(SYS_futex, &change_count_, FUTEX_WAKE, INT_MAX);
   }
+
+  [[nodiscard]] uint64_t get_value() const { return value_; }
 
   // Returns whether the counter has reached `value`. May return before `timeout`, which must be
   // under one second.
@@ -59,6 +62,11 @@ struct ConfirmationRounds {
   std::atomic<uint64_t> recovered_position = 0;
   // Sessions that were told to terminate during a commit, and have not published its position.
   std::atomic<int> terminated_commit_count = 0;
+  std::atomic<uint64_t> last_commit_position = 0;
+  // On a standby. The position is stored before the number.
+  WaitableCounter reported_number;
+  std::atomic<uint64_t> reported_position = 0;
+  std::atomic<std::chrono::steady_clock::time_point> report_time;
 };
 
 ConfirmationRounds* rounds;
@@ -87,6 +95,15 @@ void require_visible_commits_replicated() {
   replicated_position = position;
 }
 
+// A reader on the standby need not wait for the WAL writer to flush what no client has committed.
+void publish_commit_position() {
+  if (XactLastCommitEnd <= rounds->last_commit_position || RecoveryInProgress()) return;
+  if (XactLastCommitEnd <= GetFlushRecPtr(nullptr) ||
+      (AmRegularBackendProcess() && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
+    raise_atomic(rounds->last_commit_position, XactLastCommitEnd);
+  }
+}
+
 }  // namespace
 
 void initialize_read_confirmation() {
@@ -97,6 +114,7 @@ void initialize_read_confirmation() {
 
 void track_commit_phase(bool is_commit_starting) {
   if (rounds == nullptr) return;
+  if (!is_commit_starting) publish_commit_position();
   if (is_commit_starting) {
     static bool has_handler = false;
     if (!std::exchange(has_handler, true) && (AmRegularBackendProcess() || IsLogicalWorker())) {
@@ -140,5 +158,34 @@ uint64_t begin_confirmation_round(std::chrono::milliseconds timeout) {
 }
 
 void confirm_round(uint64_t round_number) { rounds->confirmed_number.raise_value(round_number); }
+
+uint64_t get_commit_position() {
+  return std::max(rounds->recovered_position.load(), rounds->last_commit_position.load());
+}
+
+void report_commit_position(uint64_t round_number, uint64_t position) {
+  rounds->reported_position = position;
+  rounds->report_time = std::chrono::steady_clock::now();
+  rounds->reported_number.raise_value(round_number);
+}
+
+void report_no_later_commit(uint64_t round_number) {
+  rounds->reported_number.raise_value(round_number);
+}
+
+bool is_commit_position_recent() {
+  return std::chrono::steady_clock::now() - kMaxReportAge < rounds->report_time.load();
+}
+
+std::optional<uint64_t> wait_for_commit_position(uint64_t round_number) {
+  pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
+  const bool is_reported = rounds->reported_number.wait_for_value(round_number, kPollInterval);
+  pgstat_report_wait_end();
+  return is_reported ? std::optional(rounds->reported_position.load()) : std::nullopt;
+}
+
+bool is_commit_position_requested() {
+  return rounds->requested_number.get_value() > rounds->reported_number.get_value();
+}
 
 }  // namespace mpp

@@ -1,10 +1,12 @@
 #pragma once
 
 // Lets a session confirm that the standby had not been promoted when a statement began. A round is
-// one request of the partner link. All statements that wait when it begins share it.
+// one request of the partner link. All statements that wait when it begins share it. On the
+// standby, a round tells up to which position its coordinator had acknowledged commits.
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 namespace mpp {
 
@@ -29,5 +31,18 @@ void set_recovered_position(uint64_t position);
 // returns the number of the round that begins.
 uint64_t begin_confirmation_round(std::chrono::milliseconds timeout);
 void confirm_round(uint64_t round_number);
+
+// On a coordinator: a position at or after the record of each acknowledged commit.
+uint64_t get_commit_position();
+// The remaining functions are for a standby. The first completes a round with such a position.
+void report_commit_position(uint64_t round_number, uint64_t position);
+// Completes a round in which the standby was found to have replayed each acknowledged commit.
+void report_no_later_commit(uint64_t round_number);
+// Returns whether a position has been reported within the last few of the link's polling intervals.
+bool is_commit_position_recent();
+// Waits briefly, and returns the position if the round is complete.
+std::optional<uint64_t> wait_for_commit_position(uint64_t round_number);
+// Returns whether a session has requested a round that is not complete.
+bool is_commit_position_requested();
 
 }  // namespace mpp

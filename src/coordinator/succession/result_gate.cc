@@ -11,6 +11,7 @@
 #include "coordinator/succession/client_redirection.h"
 #include "coordinator/succession/monitoring_query.h"
 #include "coordinator/succession/read_confirmation.h"
+#include "coordinator/succession/replay_wait.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -107,6 +108,7 @@ int put_error_message(std::string_view fields) {
 }
 
 int put_message(char type, const char* body, size_t byte_count) {
+  if (type != PqMsg_DataRow && type != PqMsg_CopyData) request_name_lookup_hook();
   switch (type) {
     case PqMsg_ErrorResponse:
       return put_error_message({body, byte_count});
@@ -187,11 +189,13 @@ void install_result_gate() {
 }
 
 void request_query_confirmation(const PlannedStmt& plan) {
+  await_replay_before_query(plan);
   protect_assigned_gxid();
   request_statement_round([&] { return !is_monitoring_query(plan); });
 }
 
 void request_function_confirmation(Oid function_oid) {
+  await_replay_before_function(function_oid);
   is_decoding_wal |= function_oid == F_PG_LOGICAL_SLOT_GET_CHANGES ||
                      function_oid == F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES ||
                      function_oid == F_PG_LOGICAL_SLOT_PEEK_CHANGES ||
@@ -200,6 +204,7 @@ void request_function_confirmation(Oid function_oid) {
 }
 
 void request_utility_confirmation(PlannedStmt* plan) {
+  await_replay_before_utility(plan);
   const Node* statement = plan->utilityStmt;
   if (IsA(statement, TransactionStmt)) {
     const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(statement)->kind;

@@ -5,6 +5,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/succession/read_confirmation.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -41,6 +42,7 @@ const char* show_partner_status() {
     if (SuccessionState& state = status->own_status.state; state.role == SuccessionRole::kStandby) {
       for (ElectionRecord& record : state.records) record.voters.clear();
     }
+    status->own_status.commit_position = get_commit_position();
     text = absl::Base64Escape(serialize(status->own_status));
   });
   return text.c_str();

@@ -208,6 +208,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
     update_disk_progress(observation, wal_position);
+    confirm_reads_with_voters(observation.is_in_recovery);
     previous_elections_ = std::exchange(elections_, {});
     // PostgreSQL would exit at the promotion of a blocked standby.
     const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
@@ -275,6 +276,27 @@ class SuccessionWorker final : SuccessionEnvironment {
     return 2 * silent_count < probed_nodes_.size();
   }
 
+  // While its coordinator is silent, a standby is current if most voters know no later commit.
+  void confirm_reads_with_voters(bool is_in_recovery) {
+    const std::vector<ElectionRecord> records = succession_.get_status().state.records;
+    if (!is_in_recovery || records.empty() || !is_commit_position_requested()) {
+      read_check_.reset();
+    } else if (read_check_) {
+      const std::vector<std::optional<std::string>> replies = read_check_->client->get_replies();
+      const size_t consent_count = std::ranges::count(replies, serialize(false));
+      if (std::ranges::count(replies, serialize(true)) > 0) {
+        read_check_.reset();
+      } else if (2 * consent_count > replies.size()) {
+        report_no_later_commit(read_check_->round_number);
+        read_check_.reset();
+      }
+    } else if (!is_commit_position_recent()) {
+      read_check_ = {
+          begin_confirmation_round({}),
+          start_requests(records.back().voters, {.disk_progress = read_replayed_progress()})};
+    }
+  }
+
   // Returns whether a voter has reported a commit that this server's disk lacks.
   bool is_disk_rejected(const SuccessionState& state) {
     if (!disk_check_) {
@@ -339,7 +361,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     // A standby confirms no read before its WAL has been compared with this server's.
     link_.set_partner(make_partner_connection_string(state.role),
-                      has_compared_wal_ ? state.standby_name : "");
+                      has_compared_wal_ ? state.standby_name : "", state.own_name);
     set_standby_requirement(must_commits_wait(state.role));
     if (state.role != SuccessionRole::kPromoting) return;
     std::filesystem::remove(kAttachedFileName);
@@ -382,6 +404,11 @@ class SuccessionWorker final : SuccessionEnvironment {
   std::vector<Voter> probed_nodes_;
   std::unique_ptr<CandidateClient> probe_;
   std::unique_ptr<CandidateClient> disk_check_;
+  struct ReadCheck {
+    uint64_t round_number;
+    std::unique_ptr<CandidateClient> client;
+  };
+  std::optional<ReadCheck> read_check_;
   std::optional<CommitProgress> disk_progress_ = read_start_progress();
   std::optional<uint64_t> first_partner_position_;
   // The token that this coordinator's standby last reported, or 0.

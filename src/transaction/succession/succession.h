@@ -31,6 +31,8 @@ struct PartnerStatus {
   uint64_t stream_token = 0;
   // Of a standby: whether it must be restarted before it can replay more WAL.
   bool is_replay_blocked = false;
+  // Of a coordinator: covers each commit that it had acknowledged when the partner asked.
+  uint64_t commit_position = 0;
 };
 
 enum class OperatorCommand : uint8_t {

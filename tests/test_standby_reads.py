@@ -1,0 +1,190 @@
+"""A statement on the standby sees every commit that was acknowledged before it, or fails."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.manual_hosts import ManualHosts
+
+VALUE = "SELECT min(value) FROM counters"
+INCREMENT = "UPDATE counters SET value = value + 1"
+LACKS_COMMITS = "this standby coordinator may lack commits"
+
+
+def create_counters(hosts):
+    hosts.execute("""
+        CREATE TABLE counters USING heap AS SELECT generate_series(1, 2000) AS id, 0 AS value;
+        ALTER TABLE counters SET (autovacuum_enabled = false);
+        CREATE FUNCTION get_value() RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN min(value) FROM counters; END'""")
+    wait_for_replay(hosts)
+
+
+def wait_for_replay(hosts):
+    ((position,),) = hosts.execute("SELECT pg_current_wal_flush_lsn()")
+    query = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
+    wait_until(lambda: hosts.execute(query, hosts.standby))
+
+
+@pytest.fixture(scope="module")
+def shared_hosts(tmp_path_factory):
+    settings = {"mpp.peer_timeout": "60s", "autovacuum": "off"}
+    with ManualHosts(tmp_path_factory.mktemp("reads") / "hosts", 1, settings) as hosts:
+        hosts.start()
+        hosts.execute("CREATE ROLE analyst IN ROLE pg_read_all_data")
+        yield hosts
+
+
+@pytest.fixture
+def hosts(shared_hosts):
+    create_counters(shared_hosts)
+    yield shared_hosts
+    shared_hosts.execute("DROP TABLE counters CASCADE; DROP FUNCTION get_value")
+
+
+@pytest.fixture
+def reader(hosts):
+    with hosts.connect(hosts.standby) as connection:
+        yield connection
+
+
+def read_during_lag(hosts, reader, changes, read):
+    """Calls `read` after `changes` have been acknowledged, and before they are replayed."""
+    waiter = (
+        "SELECT 1 FROM pg_stat_activity"
+        f" WHERE pid = {reader.info.backend_pid} AND wait_event = 'SyncRep'"
+    )
+    with ThreadPoolExecutor(1) as pool, hosts.connect(hosts.standby) as monitor:
+        with hosts.standby.pause("startup"):
+            for change in changes:
+                hosts.execute(change)
+            result = pool.submit(read)
+            wait_until(lambda: result.done() or monitor.execute(waiter).fetchall())
+        return result.result()
+
+
+def fetch_value(connection, query, **options):
+    return connection.execute(query, **options).fetchone()[0]
+
+
+def read_prepared(connection):
+    return fetch_value(connection, VALUE, prepare=True)
+
+
+def read_copy(connection):
+    with connection.cursor().copy(f"COPY ({VALUE}) TO STDOUT") as copy:
+        return int(next(iter(list(copy.rows())))[0])
+
+
+def read_cursor(connection):
+    with connection.cursor("values", withhold=True) as cursor:
+        return cursor.execute(VALUE).fetchone()[0]
+
+
+def read_block(connection):
+    connection.execute(f"DO $$ BEGIN PERFORM set_config('a.b', ({VALUE})::text, false); END $$")
+    return int(fetch_value(connection, "SHOW a.b"))
+
+
+@pytest.mark.parametrize("isolation", [None, "READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize(
+    "read",
+    [
+        pytest.param(lambda connection: fetch_value(connection, VALUE), id="query"),
+        pytest.param(lambda connection: fetch_value(connection, "SELECT get_value()"), id="call"),
+        read_prepared,
+        read_copy,
+        read_cursor,
+        read_block,
+    ],
+)
+def test_query_on_the_standby_sees_every_acknowledged_commit(hosts, reader, read, isolation):
+    assert read(reader) == 0
+    if isolation:
+        reader.execute(f"BEGIN ISOLATION LEVEL {isolation}")
+    assert read_during_lag(hosts, reader, [INCREMENT], lambda: read(reader)) == 1
+
+
+def test_waiting_statement_does_not_block_the_removal_of_versions(hosts, reader):
+    # Each update prunes the versions that the previous one has replaced.
+    changes = [INCREMENT] * 3
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    assert read_during_lag(hosts, reader, changes, lambda: fetch_value(reader, VALUE)) == 3
+
+
+def test_earlier_statement_of_the_transaction_does_not_block_the_replay(hosts, reader):
+    reader.execute("BEGIN")
+    assert read_prepared(reader) == 0
+    for value in range(1, 20):
+        hosts.execute(INCREMENT)
+        assert read_prepared(reader) == value
+
+
+def test_snapshots_in_use_do_not_advance(hosts, reader):
+    reader.execute("BEGIN; DECLARE earlier CURSOR FOR SELECT get_value()")
+    assert read_during_lag(hosts, reader, [INCREMENT], lambda: fetch_value(reader, VALUE)) == 1
+    assert fetch_value(reader, "FETCH earlier") == 0
+    reader.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")
+    snapshot = fetch_value(reader, "SELECT pg_export_snapshot()")
+    hosts.execute("INSERT INTO counters VALUES (0, -1)")
+    with hosts.connect(hosts.standby) as importer:
+        importer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        importer.execute(f"SET TRANSACTION SNAPSHOT '{snapshot}'")
+        assert fetch_value(importer, VALUE) == 1
+    assert fetch_value(reader, VALUE) == 1
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_statement_is_not_planned_with_an_old_catalog(hosts, reader, prepare):
+    function = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int IMMUTABLE RETURN {}"
+    hosts.execute(function.format(1))
+    wait_for_replay(hosts)
+    reader.execute("SET ROLE analyst")
+
+    def read():
+        return fetch_value(reader, "SELECT get_rate()", prepare=prepare)
+
+    assert read() == 1
+    try:
+        assert read_during_lag(hosts, reader, [function.format(2)], read) == 2
+    except psycopg.errors.SerializationFailure:
+        assert read() == 2
+
+
+def test_table_is_not_looked_up_in_an_old_search_path(hosts, reader):
+    reader.execute("SET search_path = newer, public")
+    change = "CREATE SCHEMA newer; CREATE TABLE newer.counters USING heap AS SELECT 7 AS value"
+    try:
+        assert read_during_lag(hosts, reader, [change], lambda: fetch_value(reader, VALUE)) == 7
+    except psycopg.errors.SerializationFailure:
+        assert fetch_value(reader, VALUE) == 7
+
+
+def test_standby_answers_only_while_it_is_known_to_be_current(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        create_counters(hosts)
+        standby = hosts.standby
+        old_disk = standby.copy_disk()
+        hosts.execute("SELECT pg_wal_replay_pause()", standby)
+        wait_until(
+            lambda: (
+                hosts.execute("SELECT pg_get_wal_replay_pause_state()", standby) == [("paused",)]
+            )
+        )
+        hosts.execute(INCREMENT)
+        with pytest.raises(psycopg.OperationalError, match=LACKS_COMMITS):
+            hosts.execute(VALUE, standby)
+        hosts.execute("SELECT pg_wal_replay_resume()", standby)
+
+        # The data nodes answer in place of the coordinator.
+        hosts.coordinator.kill()
+        rows = wait_until(lambda: hosts.execute(VALUE, standby), ignored_errors=(psycopg.Error,))
+        assert rows == [(1,)]
+        standby.restore_disk(old_disk)
+        hosts.run("start", standby)
+        with pytest.raises(psycopg.OperationalError, match=LACKS_COMMITS):
+            hosts.execute(VALUE, standby)
+        assert hosts.execute("SELECT pg_is_in_recovery()", standby) == [(True,)]
