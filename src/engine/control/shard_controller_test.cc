@@ -491,6 +491,34 @@ TEST(ShardControllerTest, RestoredMapShowsNoAbsentReplicaAsSynchronized) {
   }
 }
 
+TEST(ShardControllerTest, MissingVoteKeepsTheOnlyRealReplicaOfARestoredMap) {
+  ModelCluster cluster(3, 2);
+  const Shard shard = cluster.layout.map.shards[0];
+  cluster.nodes[shard.get_leader_node()].replicas.erase(shard.id);
+  cluster.has_commits = false;
+  // The follower of a stopping node cannot take over, so the absent leader stays listed.
+  cluster.nodes[shard.replicas[1].node_index].connection.is_stopping = true;
+  cluster.controller.emplace(cluster, cluster.layout, cluster.options);
+  for (int step = 0; step < 50; ++step) {
+    cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+    cluster.run_for(100ms);
+    ASSERT_EQ(std::ranges::count(cluster.layout.map.shards[0].replicas, shard.replicas[1]), 1);
+  }
+}
+
+TEST(ShardControllerTest, AbsentReplicaOfTheReplicatedShardIsUnbalanced) {
+  ModelCluster cluster(4, 2);
+  // The other nodes have more than the two copies that a hashed shard needs.
+  cluster.nodes[3].replicas.erase(kReplicatedShardId);
+  cluster.nodes[3].is_silent = true;
+  cluster.has_commits = false;
+  cluster.controller.emplace(cluster, cluster.layout, cluster.options);
+  cluster.run_for(1s);
+  // The node has not reported its hashed shards either.
+  EXPECT_EQ(cluster.controller->make_summary().unbalanced_shard_count,
+            cluster.count_replicas(3) + 1);
+}
+
 TEST(ShardControllerTest, RandomFaultsAndResizesEndBalanced) {
   for (uint32_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));

@@ -38,5 +38,28 @@ TEST_F(MergeFollowerTest, FollowerGetsTheMergedFilesOfItsLeader) {
   EXPECT_EQ(copy_replica(follower, 2), 0);
 }
 
+TEST_F(MergeFollowerTest, FailedAdoptionIsRepeated) {
+  for (TestNode* node : peers)
+    node->notify(AnnounceShardMap{{.shards = {{.id = 0, .replicas = {{0, 1}, {1, 1}}}}}});
+  insert_on_both(make_accounts(0, 5000));
+  // The follower cannot replace a segment whose transaction it has not settled.
+  const TransactionContext transaction = begin();
+  insert(transaction, make_accounts(5000, 5000));
+  prepare_on_both(transaction);
+  settle(transaction, true);
+  call(CompactStorage{schema});
+  wait_until([&] { return count_files() == 1; });
+  const std::set<std::string> merged_keys = list_content_keys(*this);
+  const auto poll_follower_keys = [&] {
+    follower.notify(SynchronizeNode{{.epoch_id = 1}, {take_snapshot()}});
+    return list_content_keys(follower);
+  };
+  wait_until([&] { return poll_follower_keys().contains(*merged_keys.begin()); });
+  wait_until([&] { return !list_content_keys(follower).contains(*merged_keys.begin()); });
+  follower.settle(transaction, true);
+  wait_until([&] { return poll_follower_keys() == merged_keys; });
+  expect_same_rows(follower, take_snapshot());
+}
+
 }  // namespace
 }  // namespace mpp

@@ -141,6 +141,31 @@ TEST_F(ReplicaServiceTest, CopyReplacesOnlyADamagedFileAndRefusesADamagedSource)
   EXPECT_EQ(get_sqlstate([&] { copy_replica(spare, 3); }), sqlstate::kDataCorrupted);
 }
 
+// Release 0.2.0 could give one content key to the differing parts of a split.
+TEST_F(ReplicaServiceTest, CopyDoesNotReuseAFileWithTheSameKeyAndOtherRows) {
+  insert_and_commit(make_accounts(0, 200));
+  follower.insert_and_commit(make_accounts(1000, 300));
+  follower.synchronize();
+  follower.stop();
+  const std::string content_key = get_content_key(
+      {{.file_name =
+            std::filesystem::directory_iterator(options.segment_directory)->path().filename()}});
+  for (auto& [record_id, value] : follower.disk.get_records()) {
+    Record record = decode_record(record_id, value);
+    auto* segment = std::get_if<SegmentRecord>(&record);
+    if (segment == nullptr) continue;
+    std::string& file_name = segment->metadata.file_name;
+    const std::filesystem::path old_path = follower.options.segment_directory / file_name;
+    file_name = fmt::format("{}.{}", content_key, file_name);
+    std::filesystem::rename(old_path, follower.options.segment_directory / file_name);
+    value = encode_record(record);
+  }
+  follower.restart();
+  ASSERT_EQ(list_accounts(*follower.capture()).size(), 300);
+  EXPECT_GT(copy_replica(follower, 2), 0);
+  expect_same_rows(follower, take_snapshot());
+}
+
 TEST_F(ReplicaServiceTest, SplitKeepsRowIdsVersionsAndUpdateChains) {
   const std::vector<SplitPart> parts = {{{1, 2}, {0, 20000}}, {{2, 2}, {20000, kBucketCount}}};
   TableSchema hashed_schema = make_account_schema(2);
