@@ -269,18 +269,32 @@ def test_truncated_list_drops_old_snapshot(cluster):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the nested snapshot passes no hook")
-def test_nested_computation_stops_cleanup(cluster):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DO 'DECLARE x int; BEGIN x := pg_temp.compute(); END'",
+        "INSERT INTO deferred VALUES (1)",
+        "SELECT pg_temp.compute_constant()",
+    ],
+    ids=["assignment", "deferred_trigger", "folded_constant"],
+)
+def test_nested_computation_stops_cleanup(cluster, statement):
     session = cluster.connect()
-    session.execute("""
-        CREATE FUNCTION pg_temp.compute() RETURNS int LANGUAGE plpgsql
-            AS 'DECLARE x int; BEGIN RAISE NOTICE $$started$$; LOOP x := 1; END LOOP; END'""")
+    body = "'DECLARE x int; BEGIN RAISE NOTICE $$started$$; LOOP x := 1; END LOOP; END'"
+    session.execute(f"""
+        CREATE FUNCTION pg_temp.compute() RETURNS int LANGUAGE plpgsql AS {body};
+        CREATE FUNCTION pg_temp.compute_constant() RETURNS int IMMUTABLE LANGUAGE plpgsql AS {body};
+        CREATE FUNCTION pg_temp.check_row() RETURNS trigger LANGUAGE plpgsql AS {body};
+        CREATE TEMP TABLE deferred (id int) USING heap;
+        CREATE CONSTRAINT TRIGGER check_row AFTER INSERT ON deferred INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION pg_temp.check_row()""")
     pid = session.info.backend_pid
     notices = []
     session.add_notice_handler(notices.append)
-    run_in_background(session.execute, "DO 'DECLARE x int; BEGIN x := pg_temp.compute(); END'")
+    future = run_in_background(session.execute, statement)
     try:
-        assert wait_until(lambda: notices)
-        update_and_clean(cluster, 1, timeout=10)
+        wait_until(lambda: notices)
+        update_and_clean(cluster, 1)
+        assert not future.done()
     finally:
         os.kill(pid, signal.SIGTERM)

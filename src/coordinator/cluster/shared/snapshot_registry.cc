@@ -12,6 +12,7 @@
 extern "C" {
 #include "access/xact.h"
 #include "executor/executor.h"
+#include "plpgsql.h"
 #include "storage/proc.h"
 #include "storage/procnumber.h"
 #include "tcop/pquery.h"
@@ -46,6 +47,8 @@ std::vector<TransactionId> last_sent_snapshot_ids;
 std::atomic<Snapshot> statement_snapshot;
 std::atomic<int> statement_depth;
 std::atomic<bool> is_writing_slot;
+// Set by the signal handler if it could not renew the list.
+std::atomic<bool> is_renewal_pending;
 
 // Room for a few snapshots during which every backend had a transaction id, or for many small
 // ones.
@@ -118,13 +121,31 @@ void handle_registration_signal(SIGNAL_ARGS) {
   }
   // The session is computing. Its list is still complete if no snapshot has been pushed since the
   // statement started: a new cursor would have passed through start_executor().
-  if (statement_depth == 0 || !ActiveSnapshotSet()) return;
-  if (GetActiveSnapshot() == statement_snapshot) {
+  Snapshot snapshot = statement_depth > 0 && ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
+  if (snapshot != nullptr && snapshot == statement_snapshot) {
     get_slot(MyProcNumber).version += 2;
-  } else if (ActivePortal != nullptr && GetActiveSnapshot() == ActivePortal->portalSnapshot) {
+  } else if (snapshot != nullptr && ActivePortal != nullptr &&
+             snapshot == ActivePortal->portalSnapshot) {
     // After COMMIT in a procedure, the portal's new snapshot is the only one that passed no hook.
-    publish_held_snapshots(GetActiveSnapshot());
+    publish_held_snapshots(snapshot);
+  } else {
+    is_renewal_pending = true;
   }
+}
+
+// PL/pgSQL pushes the snapshots of its expressions without calling a hook of the executor.
+void renew_list_before_plpgsql_statement(PLpgSQL_execstate* /*state*/,
+                                         PLpgSQL_stmt* /*statement*/) {
+  if (!is_renewal_pending) return;
+  is_renewal_pending = false;
+  publish_held_snapshots();
+}
+
+// PL/pgSQL has room for one plugin, so a debugger or profiler takes precedence.
+void install_plpgsql_plugin() {
+  static PLpgSQL_plugin plugin{.stmt_beg = renew_list_before_plpgsql_statement};
+  void** slot = find_rendezvous_variable("PLpgSQL_plugin");
+  if (*slot == nullptr) *slot = &plugin;
 }
 
 }  // namespace
@@ -191,6 +212,7 @@ void initialize_snapshot_registry() {
       "mpp live snapshots", [] { return MaxBackends * get_slot_bytes(); },
       [](void* memory) { slots = static_cast<char*>(memory); });
   initialize_held_snapshots();
+  install_plpgsql_plugin();
   pqsignal(kRegistrationSignal, handle_registration_signal);
 }
 
