@@ -9,8 +9,13 @@ so no copy was missing.
 **Cause.** A transaction's uncommitted rows and row locks exist only on the leader. Changing the
 leader would fail the transaction, which a rebalance must not do.
 
-**Fix.** None. It would take a transfer of open transactions between replicas. The leaderships move
-when the transaction ends; `idle_in_transaction_session_timeout` bounds that.
+**Fix.** The stalls are gone. A shard's lock counts the holders that have outlasted the previous attempt,
+and a later attempt holds back new writers only from the moment when the last of those ends. Skipping such
+attempts instead would never let a change through between two long transactions of one session.
 
-**Test.** `test_returned_node_regains_its_leaderships_beside_an_open_writer` in
+**Still open.** The leaderships move only when the transaction ends, which
+`idle_in_transaction_session_timeout` bounds. Moving them earlier would take a transfer of open
+transactions between replicas.
+
+**Test.** `tests/test_postponed_changes.py`. `test_returned_node_regains_its_leaderships_beside_an_open_writer` in
 `tests/test_planned_changes.py` is expected to fail.

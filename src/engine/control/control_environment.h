@@ -78,8 +78,9 @@ class ControlEnvironment {
   virtual bool try_publish_layout(const ClusterLayout& layout) = 0;
 
   // Returns whether the lock is now held in exclusive mode. After a failed attempt, new
-  // transactions wait until release_lock().
-  virtual bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) = 0;
+  // transactions wait until release_lock(). With `is_deferrable`, they do not while a
+  // transaction is open that already held the lock at the previous release_lock().
+  virtual bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable) = 0;
   virtual void release_lock(ShardLockKind kind, ShardId shard_id) = 0;
 
   // Returns for how long the longest of the recently ended transactions has held its locks.

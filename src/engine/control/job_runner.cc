@@ -70,6 +70,13 @@ bool JobRunner::is_handover(const ShardJob& job) const {
          monitor_.get_node(shard->get_leader_node()).connection.is_stopping;
 }
 
+// A transaction that has outlasted the previous attempt and the delay after it will probably
+// outlast this attempt too. Holding back new writers would then only stall them.
+bool JobRunner::is_deferrable(const ShardJob& job) const {
+  return get_lock_kind(job) == ShardLockKind::kWrite && !job.is_urgent && !is_handover(job) &&
+         failures_.contains({job.kind, job.shard_id, job.node_index});
+}
+
 // Transactions that overlap never leave the lock free, unless one attempt outlasts them all.
 ControlTime JobRunner::get_drain_timeout(const ShardJob& job) const {
   const ControlTime timeout = get_lock_timeout(job);
@@ -151,7 +158,7 @@ bool JobRunner::advance_phase(RunningJob& job) {
       job.phase = Phase::kLocking;
       return true;
     case Phase::kLocking:
-      if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id)) {
+      if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id, is_deferrable(job))) {
         if (now_ <= job.phase_start_time + get_drain_timeout(job)) return false;
         job.error = "a transaction that has written the shard is still open";
         next_write_lock_time_ =

@@ -96,6 +96,8 @@ class JobRunner {
   [[nodiscard]] ControlTime get_lock_timeout(const ShardJob& job) const;
   // Returns whether the job takes a leadership from a node that is about to be stopped.
   [[nodiscard]] bool is_handover(const ShardJob& job) const;
+  // See ControlEnvironment::try_acquire_lock().
+  [[nodiscard]] bool is_deferrable(const ShardJob& job) const;
   // At least get_lock_timeout().
   [[nodiscard]] ControlTime get_drain_timeout(const ShardJob& job) const;
   [[nodiscard]] std::string describe_job(const ShardJob& job) const;

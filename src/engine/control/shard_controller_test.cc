@@ -134,7 +134,7 @@ class ModelCluster final : public ControlEnvironment {
     return true;
   }
 
-  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) override {
+  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool /*is_deferrable*/) override {
     if (generator() % 4 != 0) locks.emplace(kind, shard_id);
     return locks.contains({kind, shard_id});
   }

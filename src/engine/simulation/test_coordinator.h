@@ -112,7 +112,7 @@ class SimulatedCoordinator final : public ControlEnvironment {
     return true;
   }
 
-  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) override {
+  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool /*is_deferrable*/) override {
     exclusive_locks.emplace(kind, shard_id);
     return !shared_locks.contains({kind, shard_id});
   }

@@ -190,8 +190,8 @@ bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
   return true;
 }
 
-bool ShardControl::try_acquire_lock(ShardLockKind kind, ShardId shard_id) {
-  const bool is_acquired = try_acquire_exclusive_shard_lock(kind, shard_id);
+bool ShardControl::try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable) {
+  const bool is_acquired = try_acquire_exclusive_shard_lock(kind, shard_id, is_deferrable);
   // If the lock is not free yet, the last session that holds it wakes the dispatcher when it
   // releases it.
   has_event_ |= !is_acquired;

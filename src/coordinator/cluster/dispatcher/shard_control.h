@@ -23,7 +23,7 @@ class ShardControl final : private ControlEnvironment {
   uint64_t send_request(NodeIndex node_index, uint32_t generation, ReplicaRequest request) override;
   void write_layout(const ClusterLayout& layout) override;
   bool try_publish_layout(const ClusterLayout& layout) override;
-  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) override;
+  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable) override;
   void release_lock(ShardLockKind kind, ShardId shard_id) override;
   ControlTime get_transaction_duration() override { return get_recent_lock_duration(); }
   void log_event(const std::string& message) override;

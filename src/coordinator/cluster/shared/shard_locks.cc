@@ -1,11 +1,14 @@
 #include "coordinator/cluster/shared/shard_locks.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <bit>
 #include <bitset>
 #include <cstring>
 #include <span>
 
+#include "common/fault_point.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
 
@@ -22,9 +25,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kLockCount = size_t{2} << kShardIdBits;
-// The other bits of a lock count its holders in shared mode.
-constexpr uint32_t kExclusiveBit = 1U << 31;
-constexpr uint32_t kRequestedBit = 1U << 30;
 constexpr std::chrono::milliseconds kPollInterval{2};
 // The controller holds a lock for longer only while the standby coordinator does not confirm a map.
 constexpr std::chrono::seconds kLockTimeout{20};
@@ -39,9 +39,27 @@ struct RemovalRequest {
   ReplicaId replica_id;
 };
 
+struct LockState {
+  [[nodiscard]] bool is_request_active() const {
+    return is_requested && (!is_deferrable || overdue_count == 0);
+  }
+
+  // The transactions that hold the lock in shared mode.
+  uint64_t holder_count : 20;
+  // Those of them that have outlasted the controller's previous attempt.
+  uint64_t overdue_count : 20;
+  // Increases at the end of each attempt, so a holder can tell whether it is overdue.
+  uint64_t attempt_number : 21;
+  bool is_requested : 1;
+  bool is_deferrable : 1;
+  bool is_exclusive : 1;
+};
+using ShardLock = std::atomic<LockState>;
+static_assert(ShardLock::is_always_lock_free);
+
 struct SharedLocks {
-  std::array<std::atomic<uint32_t>, kLockCount> locks;
-  // Increases whenever kRequestedBit is set.
+  std::array<ShardLock, kLockCount> locks;
+  // Increases whenever a request becomes active.
   std::atomic<uint64_t> request_count;
   // See get_recent_lock_duration(). A race between two sessions only loses one measurement.
   std::atomic<Clock::duration> recent_duration;
@@ -54,7 +72,8 @@ SharedLocks* shared;
 
 // The shared locks of this session's transaction.
 struct HeldLocks {
-  std::vector<size_t> indexes;
+  // The index of each lock, and its attempt_number when it was taken.
+  std::vector<std::pair<size_t, uint64_t>> entries;
   std::bitset<kLockCount> is_held;
   // SharedLocks::request_count when the transaction took its first lock.
   uint64_t initial_request_count = 0;
@@ -66,17 +85,35 @@ size_t get_lock_index(ShardLockKind kind, ShardId shard_id) {
   return static_cast<size_t>(kind) << kShardIdBits | shard_id;
 }
 
-bool try_acquire_shared(std::atomic<uint32_t>& lock, bool ignores_request) {
-  if (held.indexes.empty()) held.initial_request_count = shared->request_count;
+// Applies `change` atomically, and returns the new state. It may call `change` several times.
+LockState update_lock(ShardLock& lock, absl::FunctionRef<void(LockState&)> change) {
+  for (LockState old_state = lock;;) {
+    LockState new_state = old_state;
+    change(new_state);
+    if (lock.compare_exchange_weak(old_state, new_state)) return new_state;
+  }
+}
+
+void end_attempt(LockState& state) {
+  state = {.holder_count = state.holder_count,
+           .overdue_count = state.holder_count,
+           .attempt_number = state.attempt_number + uint64_t{1}};
+}
+
+bool try_acquire_shared(size_t index, bool ignores_request) {
+  if (held.entries.empty()) held.initial_request_count = shared->request_count;
   // A transaction that began before the request must be able to finish, because the holders that
   // the controller waits for may wait for its row locks.
-  const bool predates_request = held.initial_request_count != shared->request_count;
-  const uint32_t blocking_bits =
-      kExclusiveBit | (predates_request || ignores_request ? 0 : kRequestedBit);
-  for (uint32_t value = lock; (value & blocking_bits) == 0;) {
-    if (lock.compare_exchange_weak(value, value + 1)) return true;
-  }
-  return false;
+  ignores_request |= held.initial_request_count != shared->request_count;
+  bool is_acquired = false;
+  const LockState new_state = update_lock(shared->locks[index], [&](LockState& state) {
+    is_acquired = !state.is_exclusive && (ignores_request || !state.is_request_active());
+    if (is_acquired) ++state.holder_count;
+  });
+  if (!is_acquired) return false;
+  held.entries.emplace_back(index, uint64_t{new_state.attempt_number});
+  held.is_held.set(index);
+  return true;
 }
 
 // Returns whether another session waits for a lock of PostgreSQL that this one holds. That includes
@@ -97,10 +134,11 @@ bool is_blocking_another_session() {
 
 // A transaction that blocks another passes the controller's request, which may be waiting for that
 // other one.
-void wait_for_shared_lock(std::atomic<uint32_t>& lock, ShardId shard_id) {
+void wait_for_shared_lock(size_t index, ShardId shard_id) {
+  hit_fault_point("shard_lock_before_wait");
   std::chrono::milliseconds waited{};
   std::chrono::milliseconds waited_for_exclusive{};
-  for (bool ignores_request = false; !try_acquire_shared(lock, ignores_request);) {
+  for (bool ignores_request = false; !try_acquire_shared(index, ignores_request);) {
     if (waited_for_exclusive > kLockTimeout || waited > kRequestTimeout) {
       throw_error(sqlstate::kConnectionFailure,
                   "a change of the replicas of shard {} did not end within {} s", shard_id,
@@ -113,7 +151,7 @@ void wait_for_shared_lock(std::atomic<uint32_t>& lock, ShardId shard_id) {
       CHECK_FOR_INTERRUPTS();
     });
     waited += kPollInterval;
-    if ((lock & kExclusiveBit) != 0) waited_for_exclusive += kPollInterval;
+    if (shared->locks[index].load().is_exclusive) waited_for_exclusive += kPollInterval;
     if (!ignores_request && (waited % kDeadlockCheckInterval).count() == 0)
       ignores_request = is_blocking_another_session();
   }
@@ -135,26 +173,30 @@ void record_lock_duration() {
 void acquire_shard_lock(ShardLockKind kind, ShardId shard_id) {
   const size_t index = get_lock_index(kind, shard_id);
   if (held.is_held.test(index)) return;
-  held.indexes.reserve(kLockCount);
-  if (held.indexes.empty()) held.start_time = Clock::now();
-  if (!try_acquire_shared(shared->locks[index], false)) {
-    const Clock::time_point wait_start_time = Clock::now();
-    wait_for_shared_lock(shared->locks[index], shard_id);
-    held.start_time += Clock::now() - wait_start_time;
-  }
-  held.indexes.push_back(index);
-  held.is_held.set(index);
+  held.entries.reserve(kLockCount);
+  if (held.entries.empty()) held.start_time = Clock::now();
+  if (try_acquire_shared(index, false)) return;
+  const Clock::time_point wait_start_time = Clock::now();
+  wait_for_shared_lock(index, shard_id);
+  held.start_time += Clock::now() - wait_start_time;
 }
 
 void release_shard_locks() noexcept {
-  if (held.indexes.empty()) return;
+  if (held.entries.empty()) return;
   record_lock_duration();
   bool is_controller_waiting = false;
-  for (const size_t index : held.indexes) {
-    is_controller_waiting |= --shared->locks[index] == kRequestedBit;
+  for (const auto& [index, attempt_number] : held.entries) {
+    bool was_request_active = false;
+    const LockState new_state = update_lock(shared->locks[index], [&](LockState& state) {
+      was_request_active = state.is_request_active();
+      --state.holder_count;
+      if (state.attempt_number != attempt_number) --state.overdue_count;
+    });
+    if (!was_request_active && new_state.is_request_active()) ++shared->request_count;
+    is_controller_waiting |= new_state.is_requested && new_state.holder_count == 0;
     held.is_held[index] = false;
   }
-  held.indexes.clear();
+  held.entries.clear();
   if (is_controller_waiting) wake_dispatcher();
 }
 
@@ -173,23 +215,26 @@ void request_replica_removal(ShardId shard_id, ReplicaLocation replica) {
   }
 }
 
-bool try_acquire_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id) {
-  std::atomic<uint32_t>& lock = shared->locks[get_lock_index(kind, shard_id)];
-  if ((lock & kRequestedBit) == 0) {
+bool try_acquire_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable) {
+  ShardLock& lock = shared->locks[get_lock_index(kind, shard_id)];
+  const auto request_lock = [&](LockState& state) {
+    state.is_requested = true;
+    state.is_deferrable = is_deferrable;
+    state.is_exclusive = state.holder_count == 0;
+  };
+  if (const LockState state = lock;
+      !state.is_requested || (!is_deferrable && !state.is_request_active())) {
     ++shared->request_count;
-    lock |= kRequestedBit;
   }
-  uint32_t value = kRequestedBit;
-  return lock.compare_exchange_strong(value, kRequestedBit | kExclusiveBit) ||
-         (value & kExclusiveBit) != 0;
+  return update_lock(lock, request_lock).is_exclusive;
 }
 
 void release_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id) {
-  shared->locks[get_lock_index(kind, shard_id)] &= ~(kRequestedBit | kExclusiveBit);
+  update_lock(shared->locks[get_lock_index(kind, shard_id)], end_attempt);
 }
 
 void release_all_exclusive_shard_locks() {
-  for (std::atomic<uint32_t>& lock : shared->locks) lock &= ~(kRequestedBit | kExclusiveBit);
+  for (ShardLock& lock : shared->locks) update_lock(lock, end_attempt);
 }
 
 std::vector<std::pair<ShardId, ReplicaLocation>> take_replica_removal_requests() {

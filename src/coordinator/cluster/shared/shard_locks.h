@@ -26,8 +26,9 @@ void request_replica_removal(ShardId shard_id, ReplicaLocation replica);
 // The remaining functions are for the dispatcher's main thread.
 
 // Returns whether the lock is now held in exclusive mode. If not, transactions that take their
-// first shard lock after this call wait, so that a later call succeeds.
-bool try_acquire_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id);
+// first shard lock after this call wait, so that a later call succeeds. With `is_deferrable`, they
+// wait only once the transactions that outlasted the previous attempt have ended.
+bool try_acquire_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable);
 // Also ends an unsuccessful attempt.
 void release_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id);
 // Returns the longest time for which a transaction that has ended recently has held its locks.
