@@ -43,6 +43,58 @@ def test_statement_ignores_a_partition_that_is_attached_meanwhile(cluster, conne
         assert result.result().fetchall() == [(10, "", None, 10)]
 
 
+SUBPARTITIONS = """
+    CREATE TABLE sales (year int, month int) PARTITION BY LIST (year);
+    CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1) PARTITION BY LIST (month);
+    CREATE TABLE january PARTITION OF sales_1 FOR VALUES IN (1);
+    CREATE TABLE february PARTITION OF sales_1 FOR VALUES IN (2)"""
+CHILDREN = """
+    CREATE TABLE sales (year int, month int);
+    CREATE TABLE january () INHERITS (sales);
+    CREATE TABLE february () INHERITS (sales)"""
+READ_SALES = "SELECT * FROM sales WHERE month IN (1, 2)"
+ATTACH_CORRECTED = "ALTER TABLE sales_1 ATTACH PARTITION corrected FOR VALUES IN (2)"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(
+    "statement", [READ_SALES, f"INSERT INTO archive {READ_SALES}"], ids=["select", "insert"]
+)
+@pytest.mark.parametrize(
+    ("tables", "exchange"),
+    [
+        (SUBPARTITIONS, f"ALTER TABLE sales_1 DETACH PARTITION february; {ATTACH_CORRECTED}"),
+        (SUBPARTITIONS, f"DROP TABLE february; {ATTACH_CORRECTED}"),
+        (SUBPARTITIONS, "TRUNCATE february; INSERT INTO february TABLE corrected"),
+        (
+            SUBPARTITIONS.replace("FOR VALUES IN (2)", "DEFAULT"),
+            f"DELETE FROM february; {ATTACH_CORRECTED}",
+        ),
+        (CHILDREN, "ALTER TABLE february NO INHERIT sales; ALTER TABLE corrected INHERIT sales"),
+    ],
+    ids=["detach", "drop", "truncate", "default", "inherit"],
+)
+def test_statement_that_waits_for_an_exchange_reads_one_of_its_tables(
+    cluster, connect, tables, exchange, statement, is_prepared
+):
+    loader, analyst = connect(), connect()
+    loader.execute(
+        f"""{tables};
+            INSERT INTO january VALUES (1, 1);
+            INSERT INTO february VALUES (1, 2);
+            CREATE TABLE corrected AS TABLE february;
+            CREATE TABLE archive (LIKE sales)"""
+    )
+    analyst.execute(statement, prepare=is_prepared)
+    is_waiting = f"SELECT pg_blocking_pids({analyst.info.backend_pid}) <> '{{}}'"
+    with ThreadPoolExecutor(1) as executor:
+        with loader.transaction():
+            loader.execute(exchange)
+            result = executor.submit(analyst.execute, statement, prepare=is_prepared)
+            wait_until(lambda: cluster.fetch_value(is_waiting))
+        assert result.result().rowcount == 2
+
+
 @pytest.mark.parametrize(
     "query",
     [

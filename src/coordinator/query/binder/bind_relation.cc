@@ -201,9 +201,14 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   if (!entry->inh || !parent->rd_rel->relhassubclass) {
     return call_postgres([&] { return lappend_oid(NIL, entry->relid); });
   }
-  // A table that has become a member since the analysis is not part of the statement.
-  const auto keep_planned = [&](List* member_oids) {
-    if (is_analyzing()) return member_oids;
+  const auto list_planned = [&](absl::FunctionRef<List*()> lock_members) {
+    List* member_oids = lock_members();
+    // The members are listed before their locks are granted, and may have changed meanwhile.
+    while (is_analyzing()) {
+      const List* locked_oids = std::exchange(member_oids, lock_members());
+      if (call_postgres([&] { return equal(locked_oids, member_oids); })) return member_oids;
+    }
+    // A table that has become a member since the analysis is not part of the statement.
     const std::span planned_oids(list_head(relation_oids_), list_length(relation_oids_));
     List* kept_oids = NIL;
     foreach_oid(member_oid, member_oids) {
@@ -213,17 +218,20 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
     return kept_oids;
   };
   if (parent->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) {
-    return keep_planned(
-        call_postgres([&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); }));
+    return list_planned([&] {
+      return call_postgres(
+          [&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
+    });
   }
   // The analysis must cover every execution, so it prunes by immutable values only.
   Node* filter = copy_restrictions(scope.query, index);
-  List* member_oids = keep_planned(
-      list_matching_partitions(parent, is_analyzing() ? folder_.simplify_predicate(filter)
-                                                      : folder_.fold_predicate(filter)));
+  List* restrictions =
+      is_analyzing() ? folder_.simplify_predicate(filter) : folder_.fold_predicate(filter);
+  List* member_oids = list_planned([&] { return list_matching_partitions(parent, restrictions); });
   if (has_distributed_table(member_oids)) return member_oids;
   // One scan remains in any case, because it defines the columns.
-  foreach_oid(member_oid, keep_planned(list_matching_partitions(parent, NIL))) {
+  List* all_oids = list_planned([&] { return list_matching_partitions(parent, NIL); });
+  foreach_oid(member_oid, all_oids) {
     if (!is_distributed_table(OpenRelation(member_oid).get())) continue;
     return call_postgres([&] { return lappend_oid(member_oids, member_oid); });
   }

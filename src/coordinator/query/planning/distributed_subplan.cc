@@ -17,6 +17,7 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "optimizer/planmain.h"
 #include "partitioning/partdesc.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -250,6 +251,17 @@ List* get_placeholder_fields(const RangeTblEntry& entry) {
 
 void add_subplan_dependencies(PlannedStmt* statement, const DistributedSubplan& subplan) {
   add_query_relations(as_node(subplan.query), statement);
+  // The plan cache locks the partitions and children before it checks that the plan is valid, and
+  // before the statement takes its snapshot.
+  foreach_oid(relation_oid, get_field<List>(subplan.fields, kRelationOidsField)) {
+    add_relation_entry(statement,
+                       {.eref = makeAlias(get_rel_name(relation_oid), NIL),
+                        .rtekind = RTE_RELATION,
+                        .relid = relation_oid,
+                        .relkind = get_rel_relkind(relation_oid),
+                        .rellockmode = AccessShareLock},
+                       nullptr);
+  }
   List* relation_oids = NIL;
   List* invalidation_items = NIL;
   bool has_row_security = false;
