@@ -6,6 +6,7 @@
 
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index_checks.h"
+#include "coordinator/access/page_functions.h"
 #include "coordinator/access/path_restriction.h"
 #include "coordinator/access/row_prefetch.h"
 #include "coordinator/access/size_functions.h"
@@ -49,6 +50,7 @@ namespace {
 struct {
   post_parse_analyze_hook_type analyze_query;
   needs_fmgr_hook_type needs_function_hook;
+  fmgr_hook_type observe_function;
   planner_hook_type plan_statement;
   get_relation_info_hook_type describe_relation;
   set_rel_pathlist_hook_type set_relation_paths;
@@ -77,7 +79,12 @@ void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
 bool needs_function_hook(Oid function_oid) {
   return (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
-         may_call_size_function(function_oid);
+         may_call_size_function(function_oid) || is_page_function(function_oid);
+}
+
+void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
+  call_if_set(previous_hooks.observe_function, event, function, hook_state);
+  track_page_function(event, *function);
 }
 
 PlannedStmt* run_postgres_planner(PlannerCall call) {
@@ -268,6 +275,7 @@ void initialize_statements() {
                       [] { get_write_buffers().send_final_requests(); });
   previous_hooks = {std::exchange(post_parse_analyze_hook, analyze_query),
                     std::exchange(needs_fmgr_hook, needs_function_hook),
+                    std::exchange(fmgr_hook, observe_function),
                     std::exchange(planner_hook, plan_statement),
                     std::exchange(get_relation_info_hook, describe_relation),
                     std::exchange(set_rel_pathlist_hook, set_relation_paths),

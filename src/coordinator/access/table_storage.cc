@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <roaring/roaring64map.hh>
+#include "coordinator/access/page_functions.h"
 
 #include "coordinator/access/event_rewrite.h"
 #include "coordinator/catalog/own_rewrites.h"
@@ -187,6 +188,7 @@ void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessS
 }
 
 uint64 get_relation_size(Relation relation, ForkNumber fork) {
+  if (is_page_function_running()) return table_block_relation_size(relation, fork);
   if (fork != MAIN_FORKNUM && fork != InvalidForkNumber) return 0;
   TableSize& size = get_transaction_writes().last_table_size;
   size = call_cpp([&] { return measure_table(relation); });
