@@ -28,7 +28,8 @@ EXTENSION_QUERY = """
     SELECT pg_describe_object(classid, objid, 0),
            CASE classid WHEN 'pg_proc'::regclass THEN pg_get_functiondef(objid)
                         WHEN 'pg_class'::regclass THEN pg_get_viewdef(objid) END,
-           pg_get_acl(classid, objid, 0)::text
+           pg_get_acl(classid, objid, 0)::text,
+           (SELECT initprivs::text FROM pg_init_privs WHERE (classoid, objoid) = (classid, objid))
     FROM pg_depend JOIN pg_extension ON refobjid = oid
     WHERE deptype = 'e' AND extname = 'pg_mpp' ORDER BY 1
 """

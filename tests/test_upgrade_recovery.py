@@ -71,6 +71,25 @@ def test_update_leaves_the_users_grants_to_pg_dump(hosts):
     assert "auditor" not in hosts.execute(query)[0][0]
 
 
+def test_update_keeps_grants_on_writable_views_in_the_dump(hosts):
+    hosts.execute(
+        """CREATE ROLE analyst; CREATE ROLE auditor; DROP EXTENSION pg_mpp;
+           ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO analyst; CREATE EXTENSION pg_mpp;
+           GRANT SELECT ON ALL TABLES IN SCHEMA mpp TO auditor;
+           REVOKE SELECT ON mpp.nodes FROM PUBLIC"""
+    )
+    stop_previous_release(hosts)
+    hosts.start()
+    query = """SELECT bool_or(grantee = 0), bool_or(grantee = 'auditor'::regrole)
+               FROM pg_init_privs, aclexplode(initprivs) WHERE objoid = '{}'::regclass"""
+    assert hosts.execute(query.format("mpp.nodes")) == [(True, False)]
+    assert hosts.execute(query.format("mpp.transaction_status_hold")) == [(False, False)]
+    assert hosts.execute("SELECT has_table_privilege('analyst', 'mpp.nodes', 'UPDATE')") == [
+        (False,)
+    ]
+    hosts.execute("REVOKE ALL ON ALL TABLES IN SCHEMA mpp FROM auditor; DROP ROLE auditor")
+
+
 def test_update_advances_a_sequence_that_a_crash_has_reset(hosts):
     hosts.execute(
         "CREATE UNLOGGED TABLE events (id serial); CREATE UNLOGGED TABLE idle (id serial)"

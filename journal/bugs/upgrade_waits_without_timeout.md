@@ -12,7 +12,7 @@ which ran the update itself has.
 **Fix.** The update commits locally, obeys `--timeout`, and names the prepared transactions.
 The attachment reads `pg_extension`.
 It first waits for a standby that starts late (`upgrade_with_late_standby`). It revokes no default SELECT
-privilege, because that hid the users' own grants from `pg_dump` (`upgrade_hides_privileges_from_dump`); a view
-that default privileges had made writable still has that effect.
+privilege, because that hid the users' own grants from `pg_dump` (`upgrade_hides_privileges_from_dump`). Where it must
+revoke, as on a view that default privileges had made writable, it corrects `pg_init_privs` afterwards.
 
 **Test.** `tests/test_upgrade_recovery.py`.
