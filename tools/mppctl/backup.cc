@@ -51,8 +51,7 @@ class PartError : public std::runtime_error {
 ShardSources choose_shard_sources(Connection& coordinator,
                                   const std::set<std::string>& avoided_nodes) {
   ShardSources sources;
-  // Afterwards the views show the latest published map.
-  coordinator.execute_statement("SELECT mpp.retry_shard_jobs()");
+  coordinator.execute_statement("SELECT mpp.refresh_shard_views()");
   if (coordinator.fetch_value("SELECT is_upgrade_pending FROM mpp.balance") == "t")
     throw_error("the upgrade is unfinished; \"mppctl start\" completes it");
   for (const auto& row :

@@ -1,6 +1,7 @@
 #include "mppctl/replication.h"
 
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <libpq-fe.h>
 
 #include <algorithm>
@@ -52,8 +53,11 @@ class ReplicationConnection {
   ReplicationConnection(const Server& replica, const NodeConfig& source, const std::string& secret)
       : source_name_(source.name), connection_(nullptr, PQfinish) {
     const CredentialDirectory credentials(replica, secret, std::nullopt);
-    const std::string parameters =
-        make_replication_connection_string(source, credentials.get_path()) + " replication=true";
+    // libpq takes an sslkey with a colon for the name of an OpenSSL engine.
+    const FileDescriptor directory(credentials.get_path(), O_RDONLY | O_DIRECTORY);
+    const std::string parameters = make_replication_connection_string(
+                                       source, fmt::format("/proc/self/fd/{}", directory.get())) +
+                                   " replication=true";
     connection_.reset(PQconnectdb(parameters.c_str()));
     if (PQstatus(connection_.get()) != CONNECTION_OK) throw_last_error();
   }

@@ -207,7 +207,8 @@ size_t restore_files(Options options, const fs::path& directory) {
   }
 
   options.data_node_count = static_cast<int>(manifest.data_node_count);
-  // The start validates these before it stores them.
+  // The start validates the values of --set before it stores them, but recovery needs them too.
+  ClusterConfig recovery_config = resolve_config(options, std::nullopt);
   options.settings.clear();
   ClusterConfig config = resolve_config(options, std::nullopt);
   if (unfinished_backup && !has_cluster) discard_installed_servers(config, directory);
@@ -259,9 +260,10 @@ size_t restore_files(Options options, const fs::path& directory) {
   if (!config.has_several_hosts()) try_check_layout_file(manifest, options.backup_directory);
   write_file(directory / kRestoreMarkerName, manifest.consistent_at);
   install_servers(config, servers, context);
+  recovery_config.settings.insert(config.settings.begin(), config.settings.end());
   for (const Server& server : servers) {
     if (server.get_node().is_coordinator())
-      disable_subscriptions(config, server, options.backup_directory, context);
+      disable_subscriptions(recovery_config, server, options.backup_directory, context);
   }
   write_file(directory / "password", config.password + "\n");
   write_file(directory / kConfigFileName, serialize_config(config));

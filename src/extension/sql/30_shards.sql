@@ -32,6 +32,11 @@ GRANT SELECT ON mpp.nodes, mpp.shards, mpp.balance TO PUBLIC;
 CREATE FUNCTION mpp.announce_node_stop(node_index integer) RETURNS boolean
 AS 'MODULE_PATHNAME', 'mpp_announce_node_stop' LANGUAGE C STRICT;
 
+-- Returns when the views show the latest published shard map.
+CREATE FUNCTION mpp.refresh_shard_views() RETURNS void
+AS 'MODULE_PATHNAME', 'mpp_refresh_shard_views' LANGUAGE C;
+REVOKE EXECUTE ON FUNCTION mpp.refresh_shard_views() FROM PUBLIC;
+
 CREATE FUNCTION mpp.retry_shard_jobs() RETURNS void
 AS 'MODULE_PATHNAME', 'mpp_retry_shard_jobs' LANGUAGE C;
 

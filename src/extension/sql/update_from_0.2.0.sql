@@ -6,6 +6,11 @@ CREATE FUNCTION mpp.read_shard_map() RETURNS bytea
 AS 'MODULE_PATHNAME', 'mpp_read_shard_map' LANGUAGE C;
 REVOKE EXECUTE ON FUNCTION mpp.read_shard_map() FROM PUBLIC;
 
+-- Returns when the views show the latest published shard map.
+CREATE FUNCTION mpp.refresh_shard_views() RETURNS void
+AS 'MODULE_PATHNAME', 'mpp_refresh_shard_views' LANGUAGE C;
+REVOKE EXECUTE ON FUNCTION mpp.refresh_shard_views() FROM PUBLIC;
+
 -- An unlogged distributed table keeps its rows in a crash, so its sequences must keep their values.
 DO $$
 DECLARE

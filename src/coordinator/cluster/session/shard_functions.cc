@@ -126,6 +126,12 @@ Datum mpp_announce_node_stop(PG_FUNCTION_ARGS) {
   PG_RETURN_BOOL(mpp::call_cpp([&] { return mpp::announce_node_stop(PG_GETARG_UINT32(0)); }));
 }
 
+PG_FUNCTION_INFO_V1(mpp_refresh_shard_views);
+Datum mpp_refresh_shard_views(FunctionCallInfo /*fcinfo*/) {
+  mpp::call_cpp([] { mpp::notify_shard_controller(); });
+  PG_RETURN_VOID();
+}
+
 PG_FUNCTION_INFO_V1(mpp_retry_shard_jobs);
 Datum mpp_retry_shard_jobs(FunctionCallInfo /*fcinfo*/) {
   mpp::call_cpp([] {

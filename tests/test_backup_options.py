@@ -1,0 +1,50 @@
+"""A backup leaves the cluster as it is, and mppctl works with any valid path and --set."""
+
+import shutil
+
+import pytest
+
+from harness import Cluster, run_mppctl, wait_until
+from harness.commands import edit_manifest
+from harness.node import Node
+
+
+@pytest.fixture
+def restored(tmp_path):
+    cluster = Cluster(tmp_path / "restored:1", 1)
+    directory = cluster.directory
+    cluster.nodes.append(Node("standby", 0, directory / "standby", directory / "logs/standby.log"))
+    yield cluster
+    cluster.close()
+    for path in (directory, tmp_path / "backup"):
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def test_backup_stalls_writers(start_cluster, restored, tmp_path):
+    """mpp.retry_shard_jobs() lets every pending job hold back writers as long as a resize may."""
+    cluster = start_cluster(1, {"log_statement": "all"})
+    run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+    log = cluster.coordinator.read_log()
+    assert "pause_commits" in log
+    assert "retry_shard_jobs" not in log
+
+
+def test_restore_ignores_set_option(start_cluster, restored, tmp_path):
+    cluster = start_cluster(1)
+    cluster.execute(
+        f"CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={cluster.port}'"
+        " PUBLICATION feed WITH (connect = false)"
+    )
+    backup = tmp_path / "backup"
+    run_mppctl("backup", "--dir", cluster.directory, "--to", backup)
+    with edit_manifest(backup) as manifest:
+        manifest["settings"]["timezone"] = "Missing/Zone"
+    layout = ("--dir", restored.directory, "--port", restored.port)
+    run_mppctl("restore", "--from", backup, *layout, "--set=timezone=UTC")
+    assert restored.execute("SELECT subenabled FROM pg_subscription") == [(False,)]
+
+
+def test_standby_in_a_path_with_a_colon(restored):
+    restored.start()
+    restored.add_standby()
+    wait_until(lambda: restored.fetch_value("SELECT state FROM mpp.standby") == "attached")
