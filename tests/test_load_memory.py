@@ -19,7 +19,6 @@ def test_unmatched_quote_memory(start_cluster):
 
 
 @pytest.mark.needs_release_build
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each buffer has a minimum size")
 def test_partitioned_load_memory(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     cluster.execute("CREATE TABLE events (day int, note text) PARTITION BY LIST (day)")
@@ -38,6 +37,31 @@ def test_partitioned_load_memory(start_cluster):
     )
     assert cluster.fetch_value("SELECT count(*) FROM events") == 2_100_000
     assert get_peak_memory_mb(cluster.data_nodes[0]) < 400
+
+
+def test_spilled_rows_are_checked_and_stored(start_cluster):
+    cluster = start_cluster(2, {"mpp.write_buffer": "256kB"}, has_mirrors=True)
+    connection = cluster.connect()
+    connection.execute(
+        """CREATE TABLE events (id int, day int, amount numeric, note text, PRIMARY KEY (id, day))
+            PARTITION BY LIST (day);"""
+        + "".join(f"CREATE TABLE e{n} PARTITION OF events FOR VALUES IN ({n});" for n in range(40))
+        + """CREATE TABLE source AS SELECT n AS id, n % 40 AS day, round(n / 7.0, n % 5) AS amount,
+            CASE WHEN n % 3 > 0 THEN repeat((n % 11)::text, n % 200) END AS note
+            FROM generate_series(1, 150000) n"""
+    )
+    digest = "SELECT count(*), sum(hashtext((id, day, amount, note)::text)) FROM "
+    expected = cluster.execute(digest + "source")
+    with connection.transaction():
+        with pytest.raises(psycopg.errors.UniqueViolation), connection.transaction():
+            connection.execute(
+                "INSERT INTO events TABLE source UNION ALL SELECT * FROM source WHERE id = 77"
+            )
+        connection.execute("INSERT INTO events TABLE source")
+    assert cluster.execute(digest + "events") == expected
+    for table in ("source", "events"):
+        connection.execute(f"UPDATE {table} SET day = (day + id / 40) % 40, amount = amount + 1")
+    assert cluster.execute(digest + "events") == cluster.execute(digest + "source")
 
 
 @pytest.mark.parametrize("format_name", ["text", "csv"])

@@ -16,12 +16,10 @@
 namespace mpp {
 namespace {
 
-// Batches are buffered up to this size, so that small ones do not cost three system calls each.
-constexpr size_t kWriteBufferByteCount = size_t{32} << 10;
-
 class DiskSpillFile final : public SpillFile {
  public:
-  explicit DiskSpillFile(const SpillDirectory& directory) : reservation_(directory) {
+  DiskSpillFile(const SpillDirectory& directory, size_t buffer_bytes)
+      : reservation_(directory), max_buffer_bytes_(buffer_bytes) {
     // PostgreSQL's base backups skip files with this prefix.
     static std::atomic<uint64_t> next_file_number = 0;
     path_ = directory.get_path() / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
@@ -35,7 +33,7 @@ class DiskSpillFile final : public SpillFile {
     encode_batch(batch, buffer_);
     const std::string_view bytes = std::string_view(buffer_).substr(begin_offset);
     frames_.push_back({written_byte_count_ + begin_offset, bytes.size(), compute_checksum(bytes)});
-    if (buffer_.size() >= kWriteBufferByteCount) flush_buffer();
+    if (buffer_.size() >= max_buffer_bytes_) flush_buffer();
     return frames_.back().byte_count;
   }
 
@@ -107,6 +105,7 @@ class DiskSpillFile final : public SpillFile {
   }
 
   SpillReservation reservation_;
+  size_t max_buffer_bytes_;
   std::filesystem::path path_;
   bool is_created_ = false;
   size_t written_byte_count_ = 0;
@@ -117,8 +116,8 @@ class DiskSpillFile final : public SpillFile {
 
 }  // namespace
 
-std::unique_ptr<SpillFile> SpillFile::create(const SpillDirectory& directory) {
-  return std::make_unique<DiskSpillFile>(directory);
+std::unique_ptr<SpillFile> SpillFile::create(const SpillDirectory& directory, size_t buffer_bytes) {
+  return std::make_unique<DiskSpillFile>(directory, buffer_bytes);
 }
 
 }  // namespace mpp

@@ -11,7 +11,10 @@ namespace mpp {
 // between calls, so any number may exist. Not thread-safe.
 class SpillFile {
  public:
-  static std::unique_ptr<SpillFile> create(const SpillDirectory& directory);
+  // Batches are buffered up to `buffer_bytes`, so that small ones do not cost three system calls
+  // each.
+  static std::unique_ptr<SpillFile> create(const SpillDirectory& directory,
+                                           size_t buffer_bytes = size_t{32} << 10);
   virtual ~SpillFile() = default;
 
   // Returns the number of bytes added to the file.

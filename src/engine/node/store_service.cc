@@ -32,6 +32,8 @@ SynchronizeNodeReply report_undecided(const Participant& participant) {
   return reply;
 }
 
+constexpr uint64_t kMinRecordBudgetBytes = uint64_t{16} << 20;
+
 }  // namespace
 
 StoreService::StoreService(const EngineOptions& options, DurableStore& durable_store,
@@ -45,7 +47,8 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
               .reserved_disk_bytes = options.reserved_disk_bytes,
               .release_file = std::bind_front(&GroupCommit::release_file, &group_commit_),
               .scrub = options.scrub}),
-      builder_(files_, options.segment_file_min_rows),
+      builder_(files_, options.segment_file_min_rows,
+               std::max(options.write_buffer_bytes, kMinRecordBudgetBytes)),
       store_(options.mesh.node_index, generate_incarnation(), durable_store, files_),
       captures_(store_, 2 * options.mesh.peer_timeout,
                 std::bind_front(&StoreService::request_outcomes, this)),
@@ -55,7 +58,8 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                          builder_,
                          options.write_buffer_bytes,
                          [this](WorkerPool::Task task) { build_threads_.submit(std::move(task)); },
-                         std::bind_front(&VoteService::offer_file, &votes_)},
+                         std::bind_front(&VoteService::offer_file, &votes_),
+                         options.queries.spill_directory},
       // One encodes while another waits for its file to be flushed.
       build_threads_("mpp-build", 2 * options.queries.thread_count),
       compactor_(store_, builder_, options.write_buffer_bytes,

@@ -75,6 +75,10 @@ WriteRowsReply RowWriter::append_rows(const InsertionTarget& target, Batch rows,
   if (rows.row_count == 0) return {};
   rows = add_origins(target.schema, std::move(rows), origins);
   admit_write(environment_, target.transaction, target.get_table_id(), rows);
+  // A buffer that receives no more rows keeps the larger share that it had among fewer buffers.
+  if (environment_.collected_bytes > environment_.get_max_load_bytes()) {
+    for (const auto& [storage_id, buffer] : buffers_) buffer->release_memory();
+  }
   const auto [begin, end] = buffers_.equal_range(target.schema.storage_id);
   auto entry = std::find_if(begin, end, [&](const auto& each) {
     return each.second->get_replica() == target.replica &&

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 
+#include "common/spill_directory.h"
 #include "storage/table/node_store.h"
 
 namespace mpp {
@@ -21,8 +22,15 @@ struct WriteEnvironment {
   std::function<void(absl::AnyInvocable<void()>)> run_build;
   // Optional. Called, without the store's lock, for each file that a transaction has inserted.
   std::function<void(Gxid, ShardId, const std::shared_ptr<const StoredSegment>&)> offer_file;
+  SpillDirectory spill_directory;
   // The buffers of all loads. A load has one for each table and shard.
   std::atomic<uint64_t> buffer_count = 0;
+  // The rows that those buffers are collecting in memory, and those in builds, as flat vectors.
+  std::atomic<uint64_t> collected_bytes = 0;
+  std::atomic<uint64_t> building_bytes = 0;
+
+  // The limit of each of those two counts.
+  [[nodiscard]] uint64_t get_max_load_bytes() const { return 3 * write_buffer_bytes / 2; }
 };
 
 // The command that inserts rows, and their table.

@@ -12,10 +12,13 @@
 namespace mpp {
 namespace {
 
-// A task collects this much for each partition that it has written, within the two limits.
+// A task collects this much for each partition that it has written, and at least the minimum.
 constexpr size_t kBytesPerPartition = size_t{256} << 10;
 constexpr size_t kMinCollectedBytes = size_t{2} << 20;
-constexpr size_t kMaxCollectedBytes = size_t{16} << 20;
+// See PartitionDirectory::has_many_partitions().
+constexpr size_t kMaxUnsharedPartitionCount = 16;
+constexpr size_t kMaxSharedBytes = size_t{16} << 20;
+constexpr size_t kMaxSharedSplitCount = 3;
 
 class PartitionSink final : public PipelineWriter {
  public:
@@ -24,15 +27,18 @@ class PartitionSink final : public PipelineWriter {
 
   void write(Batch batch) override {
     buffer_.append_batch(std::move(batch));
-    if (buffer_.get_byte_count() >=
-        std::clamp(sinks_.size() * kBytesPerPartition, kMinCollectedBytes, kMaxCollectedBytes)) {
+    if (directory_.has_many_partitions()) {
+      share_rows(false);
+    } else if (buffer_.get_byte_count() >=
+               std::max(sinks_.size() * kBytesPerPartition, kMinCollectedBytes)) {
       split_rows();
     }
   }
 
   void finish() override {
+    if (directory_.has_many_partitions()) share_rows(true);
     if (buffer_.get_row_count() > 0) split_rows();
-    is_input_finished_ = true;
+    is_input_finished_ = must_finish_sinks_ = true;
   }
 
   SinkState flush() override {
@@ -41,17 +47,26 @@ class PartitionSink final : public PipelineWriter {
       directory_.exchange_messages();
       write_described_rows();
     }
-    if (waiting_rows_.empty() && std::exchange(is_input_finished_, false)) {
+    if (waiting_rows_.empty() && std::exchange(must_finish_sinks_, false)) {
       for (const auto& [relation_oid, sink] : sinks_) sink->finish();
     }
     SinkState state = waiting_rows_.empty() ? SinkState::kReady : SinkState::kBlocked;
     for (const auto& [relation_oid, sink] : sinks_) {
       if (sink->flush() == SinkState::kBlocked) state = SinkState::kBlocked;
     }
-    return state;
+    if (state == SinkState::kReady && std::exchange(has_shared_split_, false))
+      directory_.end_split();
+    return !is_input_finished_ && directory_.is_full() ? SinkState::kBlocked : state;
   }
 
  private:
+  void share_rows(bool is_last) {
+    buffer_ = directory_.share_rows(std::exchange(buffer_, {}), is_last);
+    if (buffer_.get_row_count() == 0) return;
+    split_rows();
+    has_shared_split_ = must_finish_sinks_ = true;
+  }
+
   void split_rows() {
     const Batch rows = buffer_.take_rows();
     const Vector oids = flatten_vector(rows.columns[column_index_]);
@@ -85,7 +100,9 @@ class PartitionSink final : public PipelineWriter {
   // The rows of each partition that have not yet been passed to its sink.
   std::vector<std::pair<uint32_t, Batch>> waiting_rows_;
   absl::flat_hash_map<uint32_t, std::unique_ptr<PipelineWriter>> sinks_;
-  // Set from finish() until the partitions' sinks are finished too.
+  // Set until the partitions' sinks have received `waiting_rows_`, and are finished.
+  bool must_finish_sinks_ = false;
+  bool has_shared_split_ = false;
   bool is_input_finished_ = false;
 };
 
@@ -118,6 +135,34 @@ PartitionDirectory::Partition* PartitionDirectory::find_partition(uint32_t relat
   const auto [entry, is_new] = partitions_.try_emplace(relation_oid);
   if (is_new) queued_oids_.push_back(relation_oid);
   return entry->second.get();
+}
+
+bool PartitionDirectory::has_many_partitions() const {
+  const MutexLock lock(mutex_);
+  return partitions_.size() > kMaxUnsharedPartitionCount;
+}
+
+BatchBuffer PartitionDirectory::share_rows(BatchBuffer rows, bool is_last) {
+  const MutexLock lock(mutex_);
+  if (rows.get_row_count() > 0) shared_rows_.append_batch(rows.take_rows());
+  const bool is_due = is_last || (shared_rows_.get_byte_count() >= kMaxSharedBytes &&
+                                  split_count_ < kMaxSharedSplitCount);
+  if (!is_due || shared_rows_.get_row_count() == 0) return {};
+  ++split_count_;
+  return std::exchange(shared_rows_, {});
+}
+
+void PartitionDirectory::end_split() {
+  {
+    const MutexLock lock(mutex_);
+    --split_count_;
+  }
+  context_.slice.wake();
+}
+
+bool PartitionDirectory::is_full() const {
+  const MutexLock lock(mutex_);
+  return shared_rows_.get_byte_count() >= kMaxSharedBytes && split_count_ >= kMaxSharedSplitCount;
 }
 
 void PartitionDirectory::exchange_messages() {

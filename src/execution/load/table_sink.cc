@@ -103,6 +103,7 @@ class TableSink final : public PipelineWriter {
   }
 
   void write(Batch batch) override {
+    is_finished_ = false;
     if (write_.claimed_input) {
       split_claimed_rows(batch);
     } else {

@@ -21,7 +21,8 @@ struct WriteContext {
 };
 
 // Returns one task's sink for a table or a leaf partition. It passes its rows to the store whenever
-// it has collected `request_bytes`. All arguments must outlive it.
+// it has collected `request_bytes`. After finish() it is ready only when the store has all its
+// rows, and then accepts further ones. All arguments must outlive it.
 std::unique_ptr<PipelineWriter> make_table_sink(const WriteContext& context,
                                                 const WriteOperator& write, RowCounters& row_counts,
                                                 size_t request_bytes);

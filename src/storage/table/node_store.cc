@@ -72,7 +72,7 @@ void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles&
     auto stored = std::make_shared<StoredSegment>(std::move(segment->metadata));
     stored->segment =
         stored->metadata.file_name.empty()
-            ? Segment::from_bytes(segment->bytes)
+            ? open_record_segment(segment->bytes)
             : files.open_file(stored->metadata.file_name, stored->metadata.byte_count);
     stored->record_bytes = std::move(segment->bytes);
     get_or_create_table(segment->table_id)

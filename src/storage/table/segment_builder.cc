@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <numeric>
 #include <optional>
 
@@ -18,6 +19,8 @@ namespace {
 
 // Records stay in memory, so larger segments go to files whatever their row count.
 constexpr size_t kMaxRecordSegmentBytes = size_t{512} << 10;
+// The same limit when the budget for records is exceeded.
+constexpr size_t kMaxTinySegmentBytes = size_t{16} << 10;
 constexpr uint32_t kSampleRowCount = 4096;
 // Records stay in memory, so they have the bounds of only so many columns beyond the design's.
 constexpr size_t kMaxBoundedColumnCount = 8;
@@ -25,6 +28,8 @@ constexpr size_t kMaxBoundedColumnCount = 8;
 constexpr uint32_t kMinFullyBoundedRowCount = 512;
 // The core range omits one in this many rows at each end.
 constexpr uint32_t kRowsPerTrimmedRow = 16;
+
+std::atomic<uint64_t> record_segment_bytes = 0;
 
 size_t count_distinct_in_sample(const Vector& column) {
   std::vector<uint32_t> sample;
@@ -199,6 +204,17 @@ void assign_row_ids(NumberedRows& rows, RowId first_row_id) {
   rows.add_column(kOriginColumn, std::move(origins));
 }
 
+std::shared_ptr<const Segment> open_record_segment(std::string_view bytes) {
+  std::shared_ptr<const Segment> segment = Segment::from_bytes(bytes);
+  const Segment* pointer = segment.get();
+  record_segment_bytes += bytes.size();
+  return {pointer,
+          [byte_count = bytes.size(), segment = std::move(segment)](const Segment*) mutable {
+            segment.reset();
+            record_segment_bytes -= byte_count;
+          }};
+}
+
 std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
     StorageId storage_id, const NumberedRows& rows, SegmentDesign design,
     std::string_view content_key) const {
@@ -222,7 +238,9 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   std::string bytes =
       encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns);
   metadata.byte_count = bytes.size();
-  if (metadata.row_count >= file_min_rows_ || bytes.size() > kMaxRecordSegmentBytes) {
+  const size_t max_record_bytes =
+      record_segment_bytes > record_budget_bytes_ ? kMaxTinySegmentBytes : kMaxRecordSegmentBytes;
+  if (metadata.row_count >= file_min_rows_ || bytes.size() > max_record_bytes) {
     metadata.file_name = make_file_name(storage_id, content_key);
   }
   return store_segment(std::move(metadata), std::move(bytes));
@@ -247,7 +265,7 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::store_segment(SegmentMetada
                                                                    std::string bytes) const {
   auto stored = std::make_shared<StoredSegment>(std::move(metadata));
   if (stored->metadata.file_name.empty()) {
-    stored->segment = Segment::from_bytes(bytes);
+    stored->segment = open_record_segment(bytes);
     bytes.shrink_to_fit();
     stored->record_bytes = std::move(bytes);
   } else {

@@ -56,11 +56,18 @@ std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber
 // version of a new row, so its origin is its own row id.
 void assign_row_ids(NumberedRows& rows, RowId first_row_id);
 
+// Returns the segment with these bytes, and counts them for SegmentBuilder's budget while it
+// exists.
+std::shared_ptr<const Segment> open_record_segment(std::string_view bytes);
+
 // Encodes segments and writes the large ones to files. Thread-safe.
 class SegmentBuilder {
  public:
-  SegmentBuilder(SegmentFiles& files, uint32_t file_min_rows)
-      : files_(files), file_min_rows_(file_min_rows) {}
+  // While the process's segments without a file exceed `record_budget_bytes`, only tiny ones get
+  // none.
+  SegmentBuilder(SegmentFiles& files, uint32_t file_min_rows,
+                 uint64_t record_budget_bytes = UINT64_MAX)
+      : files_(files), file_min_rows_(file_min_rows), record_budget_bytes_(record_budget_bytes) {}
 
   [[nodiscard]] uint32_t get_file_min_rows() const { return file_min_rows_; }
 
@@ -81,6 +88,7 @@ class SegmentBuilder {
 
   SegmentFiles& files_;
   uint32_t file_min_rows_;
+  uint64_t record_budget_bytes_;
 };
 
 }  // namespace mpp
