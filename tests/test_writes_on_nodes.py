@@ -242,16 +242,6 @@ def test_upsert_changes_a_second_key_in_the_order_of_its_rows(oracle, bounds, sq
     assert outcome.sqlstate == sqlstate
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="UPDATE and MERGE check a key after they have removed the old versions of a batch",
-)
-def test_update_cannot_exchange_two_keys(oracle):
-    oracle.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
-    assert oracle.assert_same_error("UPDATE t SET id = 3 - id") == "23505"
-
-
 @pytest.mark.parametrize("options", ["FORMAT csv", "FORMAT text"])
 def test_inputs_on_the_nodes_have_their_own_line_ends(connection, options):
     # A trigger leaves all lines to the coordinator.

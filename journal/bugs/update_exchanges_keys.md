@@ -1,10 +1,13 @@
-# An UPDATE can exchange two keys (open)
+# An UPDATE could exchange two keys
 
 - **Found by:** A review of the other fixes of this kind.
-- **Symptom:** `UPDATE t SET id = 3 - id` succeeds, where PostgreSQL raises 23505. No duplicate is
+- **Symptom:** `UPDATE t SET id = 3 - id` succeeded, where PostgreSQL raises 23505. No duplicate was
   stored.
 - **Cause:** A batch of changes removes its old versions before its keys are checked.
-- **Fix:** None. Checking in the order of the rows would refuse `SET id = id - 1`, which works in a
-  heap's physical order, because the shards have another order. Only a search for cycles among the keys
-  of all nodes could refuse just the statements that fail in every order.
-- **Test:** `tests/test_writes_on_nodes.py`, expected to fail.
+- **Fix:** The session notes the old and new keys of a statement's rows, and raises 23505 if the rows that
+  take each other's keys form a cycle, which fails in PostgreSQL in every order. The notes spill beyond
+  16 MB, and the search covers 4 million reused keys. Cost: a bulk modification that assigns a key column
+  sends its keys to the coordinator.
+- **Tried:** Checking in the order of the rows would refuse `SET id = id - 1`, which works in a heap's
+  physical order, because the shards have another order.
+- **Test:** `tests/test_key_cycles.py`.

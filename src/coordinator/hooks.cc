@@ -10,6 +10,7 @@
 #include "coordinator/access/path_restriction.h"
 #include "coordinator/access/row_prefetch.h"
 #include "coordinator/access/size_functions.h"
+#include "coordinator/access/updated_keys.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
@@ -160,24 +161,26 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
 
 // A query that a function runs for each row of an outer INSERT leaves that statement's buffer
 // alone.
-void complete_statement_writes(const QueryDesc* query) {
+void complete_statement_writes(const QueryDesc* query, bool has_all_changes) {
   if (!is_modification(query)) return;
   const std::vector<SubTransactionId>& running = get_transaction_writes().running_modifications;
   const bool is_nested = !running.empty() && running.back() == GetCurrentSubTransactionId();
-  call_cpp(
-      [&] { get_write_buffers().complete_statement(query->estate->es_output_cid, is_nested); });
+  call_cpp([&] {
+    get_write_buffers().complete_statement(query->estate->es_output_cid, is_nested);
+    if (has_all_changes) check_updated_keys(query->estate->es_output_cid);
+  });
 }
 
 // Conflicts are reported before AFTER triggers run, and again after PostgreSQL has completed the
 // statement's WITH queries.
 void finish_executor(QueryDesc* query) {
-  complete_statement_writes(query);
+  complete_statement_writes(query, !query->plannedstmt->hasModifyingCTE);
   run_as_modification(query, [&] {
     track_statement_run(query->snapshot, [&] {
       get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query);
     });
   });
-  complete_statement_writes(query);
+  complete_statement_writes(query, true);
 }
 
 void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,
@@ -245,6 +248,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       if (event == XACT_EVENT_COMMIT) note_confirmed_commit();
       discard_transaction_writes();
       discard_postponed_tables();
+      discard_updated_keys(TopSubTransactionId);
       discard_index_checks();
       discard_distinct_counts();
       end_transaction(event == XACT_EVENT_COMMIT);
@@ -257,6 +261,7 @@ void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_
                             SubTransactionId /*parent_id*/, void* /*argument*/) {
   if (event == SUBXACT_EVENT_ABORT_SUB) {
     discard_subtransaction_writes(subtransaction_id);
+    discard_updated_keys(subtransaction_id);
     discard_index_checks();
     discard_distinct_counts();
   }

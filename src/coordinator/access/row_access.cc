@@ -7,6 +7,7 @@
 #include "common/fault_point.h"
 #include "coordinator/access/index_checks.h"
 #include "coordinator/access/index_interception.h"
+#include "coordinator/access/updated_keys.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/foreign_key_checks.h"
@@ -299,6 +300,7 @@ void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, i
   call_cpp([&] {
     get_write_buffers().buffer_row(relation, command_id, slot);
     note_pending_references(relation, slot);
+    note_new_keys(relation, command_id, slot);
   });
   pgstat_count_heap_insert(relation, 1);
 }
@@ -354,6 +356,7 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
     const TM_Result result = claim_version(relation, cache, locator, RowLockMode::kExclusive,
                                            command_id, crosscheck, *failure);
     if (result != TM_Ok) return result;
+    if (is_changing_partition) note_old_keys(relation, command_id, cache.load_row(locator));
     note_removed_version(relation, command_id, locator);
     get_write_buffers().buffer_deletion(relation, command_id, locator, is_changing_partition);
     get_transaction_writes().last_deleted_locator = locator;
@@ -382,6 +385,10 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
                       crosscheck, *failure);
     if (result != TM_Ok) return result;
     was_locked = get_locked_locators(cache).removeChecked(static_cast<uint64_t>(locator));
+    if (*lock_mode == LockTupleExclusive) {
+      note_old_keys(relation, command_id, old_row);
+      note_new_keys(relation, command_id, slot);
+    }
     if (note_removed_version(relation, command_id, locator)) *updated_indexes = TU_All;
     get_write_buffers().buffer_row(
         relation, command_id, slot,

@@ -9,6 +9,7 @@
 #include "coordinator/load/row_constraints.h"
 #include "coordinator/load/write_execution.h"
 #include "coordinator/modify/change_plan.h"
+#include "coordinator/modify/changed_keys.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
@@ -39,7 +40,10 @@ struct RollbackRequest {
 class NodeAttempt {
  public:
   NodeAttempt(const AttemptInput& input, AttemptResult& result)
-      : input_(input), layout_(input.layout), result_(result) {}
+      : input_(input),
+        layout_(input.layout),
+        result_(result),
+        changed_keys_(input.target, input.layout) {}
 
   void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
     // The attempt holds no other lock yet, so it may wait in PostgreSQL's lock manager.
@@ -64,6 +68,7 @@ class NodeAttempt {
         !are_keys_unique) {
       throw RollbackRequest{kKeyConflictReason};
     }
+    changed_keys_.refuse_cycle();
     if (!try_with_polling([&] { lock_rows(contended_locators_); }, timeout)) {
       throw RollbackRequest{"other transactions keep locking its rows",
                             std::move(contended_locators_)};
@@ -101,9 +106,10 @@ class NodeAttempt {
       throw RollbackRequest{kKeyConflictReason};
     }
     if (!report.deferred_rows.empty()) add_deferred_rows(decode_batch(report.deferred_rows));
-    if (!report.changed_rows.empty() && input_.returned_rows != nullptr) {
-      input_.returned_rows->append_rows(decode_batch(report.changed_rows).columns);
-    }
+    if (report.changed_rows.empty()) return;
+    const Batch rows = decode_batch(report.changed_rows);
+    const std::span<const Vector> returned_columns = changed_keys_.add_changed_rows(rows);
+    if (input_.returned_rows != nullptr) input_.returned_rows->append_rows(returned_columns);
   }
 
   void add_deferred_rows(const Batch& rows) {
@@ -161,6 +167,7 @@ class NodeAttempt {
   const ChangeLayout& layout_;
   AttemptResult& result_;
   RelationLocators contended_locators_;
+  ChangedKeys changed_keys_;
 };
 
 }  // namespace

@@ -134,6 +134,23 @@ void append_columns(std::vector<ColumnId>& columns, std::span<const ColumnId> ad
   columns.insert(columns.end(), added_columns.begin(), added_columns.end());
 }
 
+// See ChangedKeyColumn.
+std::vector<ColumnId> list_changed_keys(const TableDescriptor& table, const ChangeLayout& layout,
+                                        const ChangeColumns& columns, const ClaimOperator& claim) {
+  std::vector<ColumnId> reported = {claim.outcome_column, columns.old_relation,
+                                    columns.new_relation};
+  std::vector<ColumnId> new_keys;
+  size_t assigned_count = 0;
+  foreach_int(number, layout.key_columns) {
+    new_keys.push_back(columns.new_row[table.get_column_index(static_cast<ColumnNumber>(number))]);
+    reported.push_back(list_member_int(layout.assigned_key_columns, number)
+                           ? columns.old_keys[assigned_count++]
+                           : new_keys.back());
+  }
+  append_columns(reported, new_keys);
+  return reported;
+}
+
 WriteOperator make_write(Relation target, const TableDescriptor& table, const ChangeLayout& layout,
                          const ChangeColumns& columns, const ClaimOperator& claim) {
   ClaimedInput input{
@@ -154,6 +171,8 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
   } else if (layout.has_new_rows) {
     write.violations = bind_violations(target, table, {write.columns.begin(), write.columns.end()});
   }
+  if (layout.key_columns != NIL)
+    input.changed_columns = list_changed_keys(table, layout, columns, claim);
   append_columns(input.changed_columns, columns.returned);
   write.claimed_input = std::move(input);
   return write;

@@ -89,6 +89,11 @@ class ChangeQueryBuilder {
       if (!bms_is_member(number, changes_.assigned_columns)) continue;
       layout.assigned_key_columns = lappend_int(layout.assigned_key_columns, number);
     }
+    if (has_action(RowAction::kUpdate) &&
+        (layout.assigned_key_columns != NIL || is_partition_key_assigned_)) {
+      for (int number = -1; (number = bms_next_member(key_columns_, number)) >= 0;)
+        layout.key_columns = lappend_int(layout.key_columns, number);
+    }
     return layout;
   }
 
@@ -237,13 +242,20 @@ List* ChangeLayout::encode_fields() const {
                           is_distribution_key_assigned, is_repeatable, checks_foreign_keys}) {
     fields = lappend(fields, makeBoolean(flag));
   }
-  return lappend(fields, assigned_key_columns);
+  return lappend(lappend(fields, assigned_key_columns), key_columns);
 }
 
 ChangeLayout ChangeLayout::decode_fields(List* fields) {
   const auto get_flag = [&](int index) { return boolVal(list_nth(fields, index)); };
-  return {get_flag(0), get_flag(1), get_flag(2), get_flag(3),
-          get_flag(4), get_flag(5), get_flag(6), as<List>(llast(fields))};
+  return {get_flag(0),
+          get_flag(1),
+          get_flag(2),
+          get_flag(3),
+          get_flag(4),
+          get_flag(5),
+          get_flag(6),
+          as<List>(list_nth(fields, 7)),
+          as<List>(llast(fields))};
 }
 
 ChangeQuery make_change_query(const Query& statement, const ChangeTarget& target) {

@@ -26,6 +26,9 @@ struct ChangeLayout {
   bool checks_foreign_keys = false;
   // The attribute numbers in unique keys that an update may change.
   List* assigned_key_columns = NIL;
+  // All attribute numbers in unique keys, if an update may change one or move a row to another
+  // partition.
+  List* key_columns = NIL;
 
   // For a plan's custom_private list.
   [[nodiscard]] List* encode_fields() const;

@@ -1,0 +1,104 @@
+#include "coordinator/access/updated_keys.h"
+
+#include <algorithm>
+#include <map>
+
+#include "coordinator/access/key_changes.h"
+#include "coordinator/write/transaction_writes.h"
+
+extern "C" {
+#include "access/xact.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMaxBatchRowCount = 1024;
+
+std::vector<ColumnSchema> list_key_columns(const TableDescriptor& table) {
+  std::vector<ColumnSchema> columns = table.schema.columns;
+  std::erase_if(columns, [&](const ColumnSchema& column) {
+    return std::ranges::count(table.key_columns, column.column_number) == 0;
+  });
+  return columns;
+}
+
+// The key columns of some old or new versions in one table.
+struct VersionBatch {
+  VersionBatch(std::shared_ptr<const TableDescriptor> descriptor, VersionKind version_kind)
+      : table(std::move(descriptor)), kind(version_kind), columns(list_key_columns(*table)) {}
+
+  void move_rows(KeyChanges& changes) {
+    std::vector<ColumnNumber> numbers(columns.size());
+    std::ranges::transform(columns, numbers.begin(), &ColumnSchema::column_number);
+    changes.add_versions(table, kind, numbers, values.finish(), std::exchange(row_numbers, {}));
+  }
+
+  std::shared_ptr<const TableDescriptor> table;
+  VersionKind kind;
+  std::vector<ColumnSchema> columns;
+  RowConverter converter{columns};
+  BatchBuilder values = converter.make_builder();
+  std::vector<int64_t> row_numbers;
+};
+
+struct Command {
+  // Returns the batch to whose values the caller must append the version of the current row.
+  VersionBatch& add_version(Relation relation, VersionKind kind) {
+    VersionBatch& batch =
+        batches.try_emplace({relation->rd_id, kind}, describe_table(relation), kind).first->second;
+    if (batch.row_numbers.size() == kMaxBatchRowCount) batch.move_rows(changes);
+    batch.row_numbers.push_back(row_count);
+    expects_new_version = kind == VersionKind::kOld;
+    return batch;
+  }
+
+  SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
+  KeyChanges changes;
+  std::map<std::pair<Oid, VersionKind>, VersionBatch> batches;
+  int64_t row_count = 0;
+  bool expects_new_version = false;
+};
+
+std::map<CommandId, Command> commands;
+
+}  // namespace
+
+void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row) {
+  // A subscription changes one row with each command, and runs no executor that would check it.
+  if (get_transaction_writes().running_modifications.empty() ||
+      describe_table(relation)->schema.unique_keys.empty())
+    return;
+  Command& command = commands[command_id];
+  ++command.row_count;
+  VersionBatch& batch = command.add_version(relation, VersionKind::kOld);
+  for (size_t index = 0; index < batch.columns.size(); ++index) {
+    batch.values.get_column(index).append_row(
+        row.batch->columns[batch.table->get_column_index(batch.columns[index].column_number)],
+        row.row_index);
+  }
+  batch.values.end_row();
+}
+
+void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot) {
+  const auto entry = commands.find(command_id);
+  if (entry == commands.end() || !entry->second.expects_new_version) return;
+  VersionBatch& batch = entry->second.add_version(relation, VersionKind::kNew);
+  batch.converter.append_slot(slot, batch.values);
+}
+
+void check_updated_keys(CommandId command_id) {
+  const auto entry = commands.extract(command_id);
+  if (!entry || entry.mapped().row_count < 2) return;
+  Command& command = entry.mapped();
+  for (auto& [batch_key, batch] : command.batches) batch.move_rows(command.changes);
+  command.changes.refuse_cycle();
+}
+
+void discard_updated_keys(SubTransactionId subtransaction_id) {
+  std::erase_if(commands, [&](const auto& entry) {
+    return entry.second.subtransaction_id >= subtransaction_id;
+  });
+}
+
+}  // namespace mpp

@@ -1,0 +1,97 @@
+"""Rows cannot take each other's unique keys in one statement, but can form a chain."""
+
+import random
+
+import psycopg
+import pytest
+
+PLAIN = "CREATE TABLE t (id int PRIMARY KEY, part int, note int)"
+REPLICATED = """CREATE TABLE t (id int PRIMARY KEY, part int, note int UNIQUE)
+    WITH (mpp.replicated)"""
+PARTITIONED = """
+    CREATE TABLE t (id int PRIMARY KEY, part int, note int) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF t FOR VALUES FROM (-1000) TO (150);
+    CREATE TABLE high (note int, part int, id int NOT NULL);
+    ALTER TABLE t ATTACH PARTITION high FOR VALUES FROM (150) TO (10000)"""
+ROWS = "INSERT INTO t SELECT n, n % 2, n FROM generate_series(1, 300) n"
+
+
+@pytest.fixture(params=[-1, 0], ids=["coordinator", "nodes"])
+def session(request, oracle):
+    oracle.execute(f"SET mpp.bulk_modification_rows = {request.param}")
+    return oracle
+
+
+@pytest.mark.parametrize("table", [PLAIN, REPLICATED, PARTITIONED], ids=["hash", "copy", "range"])
+def test_only_a_cycle_is_refused(session, table):
+    session.execute(f"{table}; {ROWS}")
+    for statement in (
+        "UPDATE t SET id = 3 - id WHERE id < 3",
+        "UPDATE t SET id = 301 - id RETURNING note",
+        "UPDATE t SET id = id % 300 + 1",
+        "UPDATE t SET id = CASE id WHEN 7 THEN 200 WHEN 200 THEN 7 ELSE id + 1000 END",
+        """MERGE INTO t USING generate_series(1, 400) n ON n = id
+            WHEN MATCHED AND n > 250 THEN DELETE WHEN MATCHED THEN UPDATE SET id = 251 - n
+            WHEN NOT MATCHED THEN INSERT VALUES (n, 0, n)""",
+        "WITH changed AS (UPDATE t SET id = 301 - id) SELECT",
+        """WITH changed AS (UPDATE t SET id = 2 WHERE id = 1)
+            UPDATE t SET id = 1 WHERE id = 2""",
+    ):
+        assert session.assert_same_error(statement) == "23505", statement
+    for statement in (
+        "UPDATE t SET id = id - 1 RETURNING note, id, old.id, id",
+        "UPDATE t SET id = id, part = 5",
+        "UPDATE t SET id = id + 1000",
+        "UPDATE t SET id = id - 1000",
+        "TABLE t",
+    ):
+        session.assert_same_result(statement)
+    session.assert_same_outcome("UPDATE t SET id = id + 9900")
+
+
+def test_cycle_in_other_keys(session):
+    session.execute(f"{REPLICATED}; {ROWS}")
+    for statement in (
+        # Each row takes one of the other's two keys.
+        "UPDATE t SET id = (ARRAY[2, 500])[id], note = (ARRAY[500, 1])[id] WHERE id < 3",
+        """INSERT INTO t SELECT id, 0, 301 - note FROM t
+            ON CONFLICT (id) DO UPDATE SET note = excluded.note""",
+    ):
+        assert session.assert_same_error(statement) == "23505", statement
+    session.assert_same_result("UPDATE t SET note = NULL WHERE id % 2 = 0")
+    session.assert_same_result("UPDATE t SET note = CASE id % 2 WHEN 0 THEN -id END")
+
+
+def test_keys_of_partitions_are_separate(session):
+    session.execute("""
+        CREATE TABLE t (id numeric, part int) PARTITION BY LIST (part) WITH (mpp.replicated);
+        CREATE TABLE even PARTITION OF t (UNIQUE NULLS NOT DISTINCT (id)) FOR VALUES IN (0);
+        CREATE TABLE odd PARTITION OF t (UNIQUE NULLS NOT DISTINCT (id)) FOR VALUES IN (1);
+        INSERT INTO t VALUES (1, 0), (2, 1)""")
+    session.assert_same_result("UPDATE t SET id = 3 - id")
+    session.assert_same_result("UPDATE t SET part = 1 - part")
+    session.execute("INSERT INTO t VALUES (NULL, 0), (NULL, 1)")
+    assert session.assert_same_error("UPDATE t SET part = 1 - part") == "23505"
+    statement = "UPDATE t SET id = CASE WHEN id IS NULL THEN 1.00 END WHERE part = 0"
+    assert session.assert_same_error(statement) == "23505"
+
+
+@pytest.mark.parametrize("min_row_count", [-1, 0])
+def test_random_assignments(connection, min_row_count):
+    connection.execute(f"SET mpp.bulk_modification_rows = {min_row_count}; {PLAIN}")
+    connection.execute("INSERT INTO t SELECT generate_series(1, 8)")
+    generator = random.Random(1)
+    for _ in range(60):
+        new_ids = dict(enumerate(generator.sample(range(1, 13), 8), 1))
+        blocked_ids = {old_id for old_id, new_id in new_ids.items() if old_id != new_id}
+        for _ in new_ids:
+            blocked_ids = {old_id for old_id in blocked_ids if new_ids[old_id] in blocked_ids}
+        statement = f"UPDATE t SET id = (ARRAY{list(new_ids.values())})[id]"
+        with connection.transaction(force_rollback=True):
+            if not blocked_ids:
+                assert connection.execute(statement).rowcount == 8
+                continue
+            with pytest.raises(psycopg.errors.UniqueViolation) as error:
+                connection.execute(statement)
+            details = [f"Key (id)=({key}) already exists." for key in blocked_ids]
+            assert error.value.diag.message_detail in details
