@@ -326,6 +326,30 @@ def test_aggregates_of_a_stable_function_share_their_order(events):
     events.assert_same_result("SELECT are_aligned()")
 
 
+@pytest.mark.parametrize("other_table", ["", "JOIN events USING (id)"])
+def test_inlined_function_has_the_same_rows_in_each_call(events, other_table):
+    events.execute(
+        """CREATE FUNCTION list_events(int) RETURNS SETOF events STABLE LANGUAGE sql AS
+           'SELECT * FROM events WHERE key = $1 LIMIT 5'"""
+    )
+    for key in range(30):
+        events.assert_same_result(
+            f"SELECT count(*) FROM list_events({key}) a JOIN list_events({key}) b USING (id)"
+            f" {other_table}"
+        )
+
+
+def test_stable_function_has_one_result_in_a_utility_statement(events):
+    events.execute(
+        """CREATE FUNCTION find_first(int) RETURNS int STABLE LANGUAGE sql AS
+               'SELECT id FROM events WHERE key = $1 LIMIT 1';
+           CREATE TABLE copies (key int, first_id int DEFAULT find_first(0));
+           COPY copies (key) FROM PROGRAM 'seq 100';
+           ALTER TABLE copies ALTER key TYPE bigint USING find_first(key % 2)"""
+    )
+    events.assert_same_result("SELECT count(DISTINCT key), count(DISTINCT first_id) FROM copies")
+
+
 def test_partition_pruning_gets_the_result_of_the_filter(events):
     events.execute(
         """

@@ -28,6 +28,7 @@
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/planner_hook.h"
+#include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/replay_wait.h"
 #include "coordinator/succession/result_gate.h"
@@ -96,6 +97,7 @@ PlannedStmt* run_postgres_planner(PlannerCall call) {
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
   redirect_size_functions(as_node(query));
+  mark_repeated_functions(query);
   query = simplify_concurrent_refresh(query);
   push_down_target_list(query);
   return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
@@ -206,15 +208,17 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
   request_utility_confirmation(plan);
   refuse_shared_tablespace(*plan);
   call_cpp(prepare_for_utility_statement);
-  adapt_restored_statement(
-      {plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion},
-      [](UtilityCall adapted_call) {
-        run_copy_statement(adapted_call, [](UtilityCall call) {
-          adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-            run_ddl_statement(ddl_call, run_postgres_utility);
-          });
-        });
-      });
+  track_utility_run(plan->utilityStmt, [&] {
+    adapt_restored_statement({plan, query_text, is_read_only_tree, context, parameters, environment,
+                              receiver, completion},
+                             [](UtilityCall adapted_call) {
+                               run_copy_statement(adapted_call, [](UtilityCall call) {
+                                 adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
+                                   run_ddl_statement(ddl_call, run_postgres_utility);
+                                 });
+                               });
+                             });
+  });
 }
 
 void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,

@@ -172,7 +172,8 @@ void EngineScan::run_reached_initplans() {
 bool EngineScan::needs_repeatable_order() const {
   if (!is_table_scan()) return is_in_stable_function();
   if (boolVal(list_nth(node_->custom_private, kIsOrderUnusedField))) return false;
-  return is_in_stable_function() || have_parameters_changed_;
+  return is_in_stable_function() || have_parameters_changed_ ||
+         boolVal(list_nth(node_->custom_private, kIsInRepeatedFunctionField));
 }
 
 BoundQuery EngineScan::bind_plan() {

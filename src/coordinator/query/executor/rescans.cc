@@ -5,6 +5,7 @@
 extern "C" {
 #include "executor/executor.h"
 #include "nodes/extensible.h"
+#include "utils/snapmgr.h"
 }
 
 namespace mpp {
@@ -80,6 +81,14 @@ void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run) {
     running_statement = enclosing_statement;
   }
   PG_END_TRY();
+}
+
+void track_utility_run(const Node* statement, absl::FunctionRef<void()> run) {
+  const bool evaluates_rows =
+      IsA(statement, AlterTableStmt) ||
+      (IsA(statement, CopyStmt) && reinterpret_cast<const CopyStmt*>(statement)->is_from);
+  if (!evaluates_rows || !ActiveSnapshotSet()) return run();
+  track_statement_run(GetActiveSnapshot(), run);
 }
 
 bool is_in_stable_function() { return running_statement.is_in_stable_function; }

@@ -16,6 +16,8 @@ bool is_scanned_once(const EState& executor, const Plan* node);
 
 // Calls `run`, which executes a statement with `snapshot`. C-style code.
 void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run);
+// The same for the utility `statement`, if it evaluates expressions for each row of a table.
+void track_utility_run(const Node* statement, absl::FunctionRef<void()> run);
 // Returns whether the running statement has the snapshot of an enclosing one, as in a stable
 // function. That statement may call the function again, and expects the same result.
 bool is_in_stable_function();

@@ -5,12 +5,14 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/planning/distributed_subplan.h"
+#include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/sysattr.h"
+#include "catalog/pg_type_d.h"
 #include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/pathnode.h"
@@ -135,10 +137,17 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   }
   // PostgreSQL may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
+  const bool is_repeated = is_in_repeated_function(root);
+  if (is_repeated) {
+    // The copies may read different columns, but must sort by the same ones.
+    Var* whole_row =
+        makeVar(static_cast<int>(relation->relid), InvalidAttrNumber, RECORDOID, -1, InvalidOid, 0);
+    expressions = lappend(expressions, whole_row);
+  }
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
                                     make_reduction_fields(*entry, attribute_numbers),
-                                    makeBoolean(is_order_unused(root))});
+                                    makeBoolean(is_order_unused(root)), makeBoolean(is_repeated)});
   return &scan->scan.plan;
 }
 
