@@ -96,6 +96,8 @@ TransformResult JoinProber::transform(Batch& input, Batch& output) {
     }
   }
   if (pass_count_ == 0 && !is_resumed_) states_.assign(input.row_count, ProbeState::kUnmatched);
+  if (pass_count_ == 0 && kind_ == JoinKind::kSingle)
+    single_matches_.assign(input.row_count, kNoRow);
   const size_t total_pass_count = in_column_index_ ? 3 : 1;
   while (active_probe_rows_.empty() && pass_count_ < total_pass_count) start_pass(input);
   if (!active_probe_rows_.empty()) {
@@ -103,7 +105,11 @@ TransformResult JoinProber::transform(Batch& input, Batch& output) {
     return TransformResult::kHasMoreOutput;
   }
   pass_count_ = 0;
-  if (is_last_chunk_) output = emit_by_state(input);
+  if (kind_ == JoinKind::kSingle) {
+    output = emit_single_matches(input);
+  } else if (is_last_chunk_) {
+    output = emit_by_state(input);
+  }
   return TransformResult::kNeedsInput;
 }
 
@@ -287,7 +293,7 @@ Batch JoinProber::join_next_pairs(const Batch& input) {
   }
   record_matches(selected_rows_, build_rows.get());
   if (selected_rows_.empty() || is_existence_join(kind_) || kind_ == JoinKind::kRightSemi ||
-      kind_ == JoinKind::kRightAnti) {
+      kind_ == JoinKind::kRightAnti || kind_ == JoinKind::kSingle) {
     return {};
   }
   return combine_rows(output_projection_,
@@ -309,6 +315,10 @@ void JoinProber::record_matches(std::span<const uint32_t> probe_rows, const uint
                   "more than one row returned by a subquery used as an expression");
     }
     states_[row] = result;
+  }
+  for (size_t position = 0; kind_ == JoinKind::kSingle && position < probe_rows.size();
+       ++position) {
+    single_matches_[probe_rows[position]] = build_rows[position];
   }
   if (!is_existence_join(kind_) || probe_rows.empty()) return;
   size_t active_count = 0;
@@ -343,6 +353,20 @@ Batch JoinProber::emit_by_state(Batch& input) {
   std::fill_n(null_rows.get(), count, table_.get_row_count());
   return combine_rows(output_projection_, take_probe_rows(input, {selected_rows_.data(), count}),
                       null_rows);
+}
+
+// A row is emitted only once it has no second match, because a limit may then end the pipeline.
+Batch JoinProber::emit_single_matches(Batch& input) {
+  const std::shared_ptr<uint32_t[]> build_rows = allocate_array<uint32_t>(input.row_count);
+  selected_rows_.clear();
+  for (uint32_t index = 0; index < input.row_count; ++index) {
+    const uint32_t row = single_matches_[index];
+    if (row == kNoRow && (!is_last_chunk_ || states_[index] == ProbeState::kMatched)) continue;
+    build_rows[selected_rows_.size()] = row == kNoRow ? table_.get_row_count() : row;
+    selected_rows_.push_back(index);
+  }
+  if (selected_rows_.empty()) return {};
+  return combine_rows(output_projection_, take_probe_rows(input, selected_rows_), build_rows);
 }
 
 Batch JoinProber::emit_build_rows(uint32_t begin, uint32_t end) const {

@@ -61,6 +61,7 @@ class JoinProber final : public Transform {
   Batch join_next_pairs(const Batch& input);
   void record_matches(std::span<const uint32_t> probe_rows, const uint32_t* build_rows);
   Batch emit_by_state(Batch& input);
+  Batch emit_single_matches(Batch& input);
   [[nodiscard]] JoinTable::IndexKind get_pass_index_kind() const;
   [[nodiscard]] ProbeState get_pass_result() const {
     return pass_count_ == 1 ? ProbeState::kMatched : ProbeState::kUnknown;
@@ -85,6 +86,8 @@ class JoinProber final : public Transform {
   bool is_last_chunk_ = true;
   size_t pass_count_ = 0;
   std::vector<ProbeState> states_;
+  // For kSingle: the build row of each probe row, or kNoRow.
+  std::vector<uint32_t> single_matches_;
   // Probe rows that have more candidates, each with its next one: a build row, or a position of
   // the range index if there is one.
   std::vector<uint32_t> active_probe_rows_;

@@ -95,6 +95,8 @@ class SpilledJoin final : public Source {
     while (std::optional<PartitionPair> pair = take_pair()) {
       // By probe row, after the build chunks so far.
       std::unique_ptr<SpillFile> states;
+      // The output of a single join, for which a later chunk may have a second match.
+      std::unique_ptr<SpillFile> held_rows;
       size_t loaded_row_count = 0;
       if (pair->build.file) pair->build.file->rewind();
       for (bool is_last_chunk = false; !is_last_chunk;) {
@@ -114,8 +116,18 @@ class SpilledJoin final : public Source {
             is_split ? split_pair(*pair)
                      : join_chunk(*pair, std::move(batches), states, is_last_chunk);
         batches = {};
-        for (Batch batch; generator.get_next(batch);) co_yield std::exchange(batch, {});
+        for (Batch batch; generator.get_next(batch);) {
+          if (layout_.join.kind == JoinKind::kSingle && !is_last_chunk && batch.row_count > 0) {
+            if (!held_rows) held_rows = SpillFile::create(context_.spill_directory);
+            held_rows->write_batch(std::exchange(batch, {}));
+          }
+          co_yield std::exchange(batch, {});
+        }
         if (is_split) break;
+      }
+      if (held_rows) held_rows->rewind();
+      for (Batch batch; held_rows && held_rows->read_batch(batch);) {
+        co_yield std::exchange(batch, {});
       }
     }
   }
