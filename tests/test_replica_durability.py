@@ -174,6 +174,24 @@ def test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica(start_cluster)
     check_repair_from_stale_replica(cluster, Path.unlink)
 
 
+def test_intact_file_of_a_drained_node_repairs_its_shard(start_cluster):
+    cluster = start_cluster(3, {**SETTINGS, "mpp.repair_delay": "1h"}, has_mirrors=True)
+    *remaining_nodes, drained = cluster.data_nodes
+    cluster.execute("CREATE TABLE notes (depot int DEFAULT 0, id int PRIMARY KEY, note text)")
+    cluster.execute(INSERT_NOTES.format("notes", 1, 300000))
+    cluster.stop(drained)
+    content_keys = {path.name.partition(".")[0] for path in list_segment_files(drained)}
+    for node in remaining_nodes:
+        for path in list_segment_files(node):
+            if path.name.partition(".")[0] in content_keys:
+                flip_middle_bit(path)
+    arguments = ("resize", "--dir", cluster.directory, "--nodes=2")
+    wait_until(lambda: "corrupt" in run_mppctl(*arguments, "--timeout=2", check=False).stderr)
+    run_mppctl("start", "--dir", cluster.directory, "--node", drained.name, "--timeout=30")
+    run_mppctl(*arguments, "--timeout=60")
+    assert cluster.execute(READ_NOTES.format("notes")) == [(300000, 45000150000)]
+
+
 def test_follower_reclaims_deleted_wide_rows(start_cluster):
     cluster = start_cluster(2, {**SETTINGS, "mpp.write_buffer": "64MB"}, has_mirrors=True)
     cluster.execute(CREATE_NOTES.format("notes"))

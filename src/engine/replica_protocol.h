@@ -34,6 +34,12 @@ struct ListReplicasReply {
   uint64_t free_disk_bytes = 0;
 };
 
+// A complete replica of a shard, or of one that was split into it. It may be stale.
+struct RepairSource {
+  NodeIndex node_index = 0;
+  ShardReplica replica;
+};
+
 // To the node that gets a new replica: one round of the copy. The node fetches and verifies those
 // segments of the source that neither an earlier round nor its old replica of the shard has.
 struct CopyReplica {
@@ -46,6 +52,8 @@ struct CopyReplica {
   // then atomically replaces any replica with a lower id. Precondition: the shard's commits are
   // paused, and stay so until the map lists the new replica.
   bool is_last_round = false;
+  // They supply the segments that are damaged on the source.
+  std::vector<RepairSource> repair_sources;
 };
 
 struct SplitPart {

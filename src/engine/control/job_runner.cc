@@ -208,7 +208,8 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
       send_request(job.node_index, CopyReplica{.replica = {job.shard_id, job.replica_id},
                                                .source = source,
                                                .verifies_local_files = job.verifies_local_files,
-                                               .is_last_round = is_last_round});
+                                               .is_last_round = is_last_round,
+                                               .repair_sources = job.repair_sources});
     } else if (job.kind == JobKind::kSplit) {
       send_request(source.node_index, SplitReplica{{job.shard_id, source.replica_id},
                                                    job.parts,

@@ -22,6 +22,7 @@ struct ShardJob {
   // or all replicas of a shard that is split.
   std::vector<ReplicaLocation> sources;
   bool verifies_local_files = false;
+  std::vector<RepairSource> repair_sources;
   std::vector<SplitPart> parts;
   // The shard's commits are slow anyway, so the first wait for the lock is longer.
   bool is_urgent = false;

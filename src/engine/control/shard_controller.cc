@@ -367,6 +367,28 @@ void ShardController::start_split(const Shard& shard) {
   jobs_.start_job(std::move(job));
 }
 
+// An incomplete replica may come from another history, in which the row ids had other rows.
+std::vector<RepairSource> ShardController::list_repair_sources(const Shard& shard,
+                                                               ReplicaLocation source) const {
+  const std::vector<BucketRange>& ranges = editor_.get_next().bucket_ranges;
+  const auto covers_shard = [&](ShardId shard_id) {
+    return shard_id == shard.id || (shard.id != kReplicatedShardId && shard_id < ranges.size() &&
+                                    ranges[shard_id].begin <= shard.buckets.begin &&
+                                    shard.buckets.end <= ranges[shard_id].end);
+  };
+  std::vector<RepairSource> sources;
+  for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
+    const NodeMonitor::Node& node = monitor_.get_node(index);
+    if (!node.is_answering() || node.is_stalled) continue;
+    for (const ReplicaStatus& status : node.report.replicas) {
+      const bool is_source = index == source.node_index && status.replica.shard_id == shard.id;
+      if (status.is_complete && !is_source && covers_shard(status.replica.shard_id))
+        sources.push_back({index, status.replica});
+    }
+  }
+  return sources;
+}
+
 void ShardController::start_copies(const Shard& shard) {
   for (const NodeIndex target : get_targets(editor_.get_next(), shard)) {
     if (shard.find_replica(target) != nullptr) unreachable_followers_.erase({target, shard.id});
@@ -400,7 +422,8 @@ void ShardController::start_copies(const Shard& shard) {
                  shard.id,
                  target,
                  {source},
-                 old_replica.is_damaged || !old_replica.is_complete};
+                 old_replica.is_damaged || !old_replica.is_complete,
+                 list_repair_sources(shard, source)};
     if (target_node.report.free_disk_bytes + old_replica.byte_count <
         get_status(source_node).byte_count) {
       jobs_.record_failure(job, "the node has too little free disk space");

@@ -64,6 +64,8 @@ class ShardController {
   [[nodiscard]] std::vector<BucketRange> get_split_ranges(const Shard& shard) const;
   // Returns whether at least copy_count_ targets have a healthy replica.
   [[nodiscard]] bool is_fully_replicated(const ClusterLayout& layout, const Shard& shard) const;
+  [[nodiscard]] std::vector<RepairSource> list_repair_sources(const Shard& shard,
+                                                              ReplicaLocation source) const;
 
   void remove_failed_replicas(const Shard& shard);
   void replace_cut_off_leader(const Shard& shard);

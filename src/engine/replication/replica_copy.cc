@@ -68,11 +68,7 @@ void CopyRound::erase_dropped_tables(const ReplicaManifest& manifest) {
 }
 
 bool CopyRound::is_reusable(const StoredSegment& stored, const SegmentReference& reference) const {
-  // Version 0.2.0 could give one content key to the differing parts of a split.
-  const auto describe_rows = [](const SegmentMetadata& metadata) {
-    return std::tuple(metadata.row_count, metadata.min_row_id, metadata.max_row_id);
-  };
-  if (describe_rows(stored.metadata) != describe_rows(reference.metadata)) return false;
+  if (!have_same_row_range(stored.metadata, reference.metadata)) return false;
   return !request_.verifies_local_files || is_file_intact(environment_.files, stored);
 }
 
@@ -96,17 +92,8 @@ SegmentPart CopyRound::obtain_or_rebuild_segment(const SegmentReference& referen
   try {
     return {obtain_segment(reference), make_position_range(reference.metadata.row_count)};
   } catch (const DamagedSourceError& error) {
-    NodeStore::Lock lock = environment_.store.acquire_lock();
-    const std::optional<ReplicaRecord> old = find_old_replica();
-    // An incomplete replica may come from another history, in which the row ids had other rows.
-    const Table* table = old && old->is_complete
-                             ? environment_.store.find_table({old->replica, storage_id})
-                             : nullptr;
-    const std::optional<TableImage> image = table != nullptr ? table->export_image() : std::nullopt;
-    lock.unlock();
-    if (!image) throw;
     SegmentPart part =
-        rebuild_segment(error.row_ids, reference.metadata, *image, environment_.builder);
+        repair_segment(environment_, request_.repair_sources, storage_id, reference, error.row_ids);
     if (!part.stored) throw;
     byte_count_ += part.stored->metadata.byte_count;
     return part;
@@ -136,7 +123,7 @@ bool CopyRound::import_segment(const SegmentReference& reference, StorageId stor
   if ((part.positions | segment.versions.get_dead_positions()).cardinality() < row_count) {
     throw_error(
         sqlstate::kDataCorrupted,
-        "segment file \"{}\" of the source is damaged, and this node lacks some of its rows",
+        "segment file \"{}\" of the source is damaged, and no other replica has all its rows",
         reference.metadata.file_name);
   }
   segment.versions = select_versions(segment.versions, row_count, part.positions);

@@ -141,6 +141,24 @@ TEST_F(ReplicaServiceTest, CopyReplacesOnlyADamagedFileAndRefusesADamagedSource)
   EXPECT_EQ(get_sqlstate([&] { copy_replica(spare, 3); }), sqlstate::kDataCorrupted);
 }
 
+TEST_F(ReplicaServiceTest, DamagedPartIsRebuiltFromTheUnsplitReplicaOfAThirdNode) {
+  insert_on_both(make_random_accounts(0, 20000));
+  const ShardReplica part{1, 2};
+  call<ReplicaBuildReply>(
+      SplitReplica{replica, {{part, {0, 20000}}, {{2, 2}, {20000, kBucketCount}}}, true});
+  replica = part;
+  const auto expected_accounts = scan_accounts(*capture());
+  for (const auto& entry : std::filesystem::directory_iterator(options.segment_directory))
+    std::fstream(entry.path()).seekp(5000) << "damage";
+  CopyReplica request{.replica = {1, 3}, .source = {0, 2}, .is_last_round = true};
+  EXPECT_EQ(get_sqlstate([&] { spare.call<ReplicaBuildReply>(request); }),
+            sqlstate::kDataCorrupted);
+  request.repair_sources = {{1, follower.replica}};
+  spare.call<ReplicaBuildReply>(request);
+  spare.replica = request.replica;
+  EXPECT_EQ(scan_accounts(*spare.capture({.snapshot = take_snapshot()})), expected_accounts);
+}
+
 // Release 0.2.0 could give one content key to the differing parts of a split.
 TEST_F(ReplicaServiceTest, CopyDoesNotReuseAFileWithTheSameKeyAndOtherRows) {
   insert_and_commit(make_accounts(0, 200));

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "common/vector_builder.h"
@@ -24,6 +25,100 @@ NumberedRows read_matching_rows(const StoredSegment& stored, const RowIdSet& row
     return rows;
   } catch (const Error&) {
     return {};
+  }
+}
+
+// Collects rows by their ids from any segments.
+class RowCollector {
+ public:
+  RowCollector(std::span<const RowId> row_ids, const SegmentMetadata& metadata)
+      : row_ids_(row_ids), row_id_set_({row_ids.begin(), row_ids.end()}), metadata_(metadata) {}
+
+  // Returns whether a segment may have a row that is still missing.
+  [[nodiscard]] bool may_need(const SegmentMetadata& candidate) const {
+    return candidate.column_set_hash == metadata_.column_set_hash &&
+           row_id_set_.overlaps(candidate) && std::ranges::any_of(row_ids_, [&](RowId row_id) {
+             return row_id >= candidate.min_row_id && row_id <= candidate.max_row_id &&
+                    !input_rows_.contains(row_id);
+           });
+  }
+
+  void add_segment(const StoredSegment& stored) {
+    NumberedRows rows = read_matching_rows(stored, row_id_set_);
+    if (rows.batch.row_count == 0) return;
+    const RowId* found_ids = rows.find_column(kRowIdColumn)->get_values<RowId>();
+    for (uint32_t row = 0; row < rows.batch.row_count; ++row)
+      input_rows_[found_ids[row]] = input_row_count_++;
+    inputs_.push_back(std::move(rows));
+  }
+
+  [[nodiscard]] SegmentPart build_part(const SegmentBuilder& builder, StorageId storage_id) const {
+    SegmentPart part;
+    std::vector<uint32_t> order;
+    for (uint32_t position = 0; position < row_ids_.size(); ++position) {
+      const auto input_row = input_rows_.find(row_ids_[position]);
+      if (input_row == input_rows_.end()) continue;
+      part.positions.add(position);
+      order.push_back(input_row->second);
+    }
+    if (order.empty()) return part;
+    NumberedRows rows{.batch = {.row_count = static_cast<uint32_t>(order.size())}};
+    for (const ColumnNumber column_number : inputs_.front().column_numbers) {
+      VectorBuilder values(inputs_.front().find_column(column_number)->type_id);
+      for (const NumberedRows& input : inputs_)
+        values.append_vector(*input.find_column(column_number));
+      rows.add_column(column_number, flatten_vector(select_rows(values.finish(), order)));
+    }
+    part.stored = builder.build_segment(storage_id, rows, metadata_.design);
+    return part;
+  }
+
+ private:
+  const std::span<const RowId> row_ids_;
+  const RowIdSet row_id_set_;
+  const SegmentMetadata& metadata_;
+  std::vector<NumberedRows> inputs_;
+  // By row id, the index among the rows of all inputs.
+  absl::flat_hash_map<RowId, uint32_t> input_rows_;
+  uint32_t input_row_count_ = 0;
+};
+
+struct RemoteSegment {
+  NodeIndex node_index;
+  SegmentReference reference;
+};
+
+std::vector<SegmentImage> list_local_segments(NodeStore& store, TableId table_id) {
+  const NodeStore::Lock lock = store.acquire_lock();
+  const Table* table = store.has_replica(table_id.replica) ? store.find_table(table_id) : nullptr;
+  std::optional<TableImage> image = table != nullptr ? table->export_image() : std::nullopt;
+  return image ? std::move(image->segments) : std::vector<SegmentImage>();
+}
+
+// A source that fails is skipped, here and in the next function. The copy then reports the damage.
+std::vector<RemoteSegment> list_remote_segments(PeerClient& peers, RepairSource source,
+                                                StorageId storage_id) {
+  try {
+    auto manifest = peers.await_reply<ReplicaManifest>(
+        peers.send_request(source.node_index, GetReplicaManifest{source.replica}));
+    std::vector<RemoteSegment> segments;
+    for (TableManifest& table : manifest.tables) {
+      if (table.record.table_id.storage_id != storage_id) continue;
+      for (SegmentManifest& segment : table.segments)
+        segments.push_back({source.node_index, std::move(segment.segment)});
+    }
+    return segments;
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+std::shared_ptr<const StoredSegment> try_fetch_segment(const ReplicationEnvironment& environment,
+                                                       const RemoteSegment& segment) {
+  try {
+    return environment.fetch_segment(segment.node_index, segment.reference);
+  } catch (const Error&) {
+    return nullptr;
   }
 }
 
@@ -56,43 +151,42 @@ std::vector<RowId> salvage_row_ids(const SegmentFiles& files, const StoredSegmen
   }
 }
 
-SegmentPart rebuild_segment(std::span<const RowId> row_ids, const SegmentMetadata& metadata,
-                            const TableImage& table, const SegmentBuilder& builder) {
-  const RowIdSet row_id_set({row_ids.begin(), row_ids.end()});
-  std::vector<NumberedRows> inputs;
-  // By row id, the index among the rows of all inputs.
-  absl::flat_hash_map<RowId, uint32_t> input_rows;
-  uint32_t input_row_count = 0;
-  for (const auto& [stored, versions] : table.segments) {
-    if (stored->metadata.column_set_hash != metadata.column_set_hash ||
-        !row_id_set.overlaps(stored->metadata)) {
+bool have_same_row_range(const SegmentMetadata& first, const SegmentMetadata& second) {
+  return first.row_count == second.row_count && first.min_row_id == second.min_row_id &&
+         first.max_row_id == second.max_row_id;
+}
+
+SegmentPart repair_segment(const ReplicationEnvironment& environment,
+                           std::span<const RepairSource> sources, StorageId storage_id,
+                           const SegmentReference& damaged, std::span<const RowId> row_ids) {
+  std::vector<SegmentImage> local_segments;
+  std::vector<RemoteSegment> remote_segments;
+  for (const RepairSource& source : sources) {
+    if (source.node_index == environment.node_index) {
+      std::ranges::move(list_local_segments(environment.store, {source.replica, storage_id}),
+                        std::back_inserter(local_segments));
+    } else {
+      std::ranges::move(list_remote_segments(environment.peers, source, storage_id),
+                        std::back_inserter(remote_segments));
+    }
+  }
+  for (const RemoteSegment& remote : remote_segments) {
+    if (remote.reference.content_key != damaged.content_key ||
+        !have_same_row_range(remote.reference.metadata, damaged.metadata)) {
       continue;
     }
-    NumberedRows rows = read_matching_rows(*stored, row_id_set);
-    if (rows.batch.row_count == 0) continue;
-    const RowId* found_ids = rows.find_column(kRowIdColumn)->get_values<RowId>();
-    for (uint32_t row = 0; row < rows.batch.row_count; ++row)
-      input_rows[found_ids[row]] = input_row_count++;
-    inputs.push_back(std::move(rows));
+    if (auto stored = try_fetch_segment(environment, remote))
+      return {std::move(stored), make_position_range(damaged.metadata.row_count)};
   }
-  SegmentPart part;
-  std::vector<uint32_t> order;
-  for (uint32_t position = 0; position < row_ids.size(); ++position) {
-    const auto input_row = input_rows.find(row_ids[position]);
-    if (input_row == input_rows.end()) continue;
-    part.positions.add(position);
-    order.push_back(input_row->second);
+  RowCollector collector(row_ids, damaged.metadata);
+  for (const SegmentImage& local : local_segments) {
+    if (collector.may_need(local.stored->metadata)) collector.add_segment(*local.stored);
   }
-  if (order.empty()) return part;
-  NumberedRows rows{.batch = {.row_count = static_cast<uint32_t>(order.size())}};
-  for (const ColumnNumber column_number : inputs.front().column_numbers) {
-    VectorBuilder values(inputs.front().find_column(column_number)->type_id);
-    for (const NumberedRows& input : inputs)
-      values.append_vector(*input.find_column(column_number));
-    rows.add_column(column_number, flatten_vector(select_rows(values.finish(), order)));
+  for (const RemoteSegment& remote : remote_segments) {
+    if (!collector.may_need(remote.reference.metadata)) continue;
+    if (const auto stored = try_fetch_segment(environment, remote)) collector.add_segment(*stored);
   }
-  part.stored = builder.build_segment(table.record.table_id.storage_id, rows, metadata.design);
-  return part;
+  return collector.build_part(environment.builder, storage_id);
 }
 
 }  // namespace mpp

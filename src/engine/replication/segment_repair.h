@@ -5,6 +5,7 @@
 // never reused, so any replica of the shard can supply it, even a stale one.
 
 #include "engine/replication/replica_split.h"
+#include "engine/replication/replication_environment.h"
 
 namespace mpp {
 
@@ -14,9 +15,16 @@ bool is_file_intact(const SegmentFiles& files, const StoredSegment& stored);
 // Returns the row id at each position of a damaged segment, or nothing if they cannot be read.
 std::vector<RowId> salvage_row_ids(const SegmentFiles& files, const StoredSegment& stored);
 
-// Builds a segment of those of `row_ids` that `table` has in readable segments, in the same order.
-// SegmentPart::positions are their indexes in `row_ids`. Throws Error if it cannot be written.
-SegmentPart rebuild_segment(std::span<const RowId> row_ids, const SegmentMetadata& metadata,
-                            const TableImage& table, const SegmentBuilder& builder);
+// Release 0.2.0 could give one content key to the differing parts of a split, so equal keys need
+// this check too.
+bool have_same_row_range(const SegmentMetadata& first, const SegmentMetadata& second);
+
+// Returns a local copy of the damaged segment: a file of `sources` with the same content key, or
+// else those of `row_ids` that they have, in the same order. SegmentPart::positions are the indexes
+// of the found rows, and SegmentPart::stored is null if there are none. Throws Error if the result
+// cannot be written.
+SegmentPart repair_segment(const ReplicationEnvironment& environment,
+                           std::span<const RepairSource> sources, StorageId storage_id,
+                           const SegmentReference& damaged, std::span<const RowId> row_ids);
 
 }  // namespace mpp
