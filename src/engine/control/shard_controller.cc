@@ -311,6 +311,10 @@ void ShardController::remove_replica(const Shard& shard, NodeIndex node_index,
                                      describe_shard(shard.id), options_.nodes[node_index].name,
                                      reason));
   editor_.remove_replica(shard.id, node_index);
+  // A lost node has remained a target only because it was listed.
+  if (!planned_availabilities_.empty() &&
+      planned_availabilities_[node_index] == NodeAvailability::kLost)
+    planned_availabilities_.clear();
   monitor_.expire_report(node_index);
 }
 

@@ -268,6 +268,19 @@ TEST(ShardControllerTest, LostNodeIsRemovedAndLaterReplaced) {
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, NodeThatIsLostBeforeItsRemovalIsReplaced) {
+  ModelCluster cluster(4, 2);
+  // This postpones the removal beyond the repair delay.
+  cluster.stop_node(3);
+  cluster.nodes[3].connection.is_needed_for_quorum = true;
+  cluster.run_for(70s);
+  ASSERT_EQ(cluster.count_replicas(3), 8);
+  cluster.nodes[3].connection.is_needed_for_quorum = false;
+  cluster.run_for(40s);
+  EXPECT_EQ(cluster.count_replicas(3), 0);
+  cluster.expect_balanced();
+}
+
 TEST(ShardControllerTest, SlowNodesAreReplacedUntilTheyRecover) {
   ModelCluster cluster(8, 2);
   for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 400ms;
