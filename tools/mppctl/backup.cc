@@ -51,9 +51,13 @@ class PartError : public std::runtime_error {
 ShardSources choose_shard_sources(Connection& coordinator,
                                   const std::set<std::string>& avoided_nodes) {
   ShardSources sources;
-  coordinator.execute_statement("SELECT mpp.refresh_shard_views()");
-  if (coordinator.fetch_value("SELECT is_upgrade_pending FROM mpp.balance") == "t")
+  const bool is_extension_updated =
+      coordinator.fetch_value("SELECT to_regproc('mpp.refresh_shard_views') IS NOT NULL") == "t";
+  if (is_extension_updated) coordinator.execute_statement("SELECT mpp.refresh_shard_views()");
+  if (!is_extension_updated ||
+      coordinator.fetch_value("SELECT is_upgrade_pending FROM mpp.balance") == "t") {
     throw_error("the upgrade is unfinished; \"mppctl start\" completes it");
+  }
   for (const auto& row :
        coordinator.execute_statement("SELECT name FROM mpp.nodes WHERE state = 'up'")) {
     if (!avoided_nodes.contains(row[0])) sources[row[0]] = {};
