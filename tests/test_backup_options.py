@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import Cluster, run_mppctl, wait_until
-from harness.commands import edit_manifest
+from harness.commands import edit_manifest, get_mppctl_error
 from harness.node import Node
 
 
@@ -42,6 +42,18 @@ def test_restore_ignores_set_option(start_cluster, restored, tmp_path):
     layout = ("--dir", restored.directory, "--port", restored.port)
     run_mppctl("restore", "--from", backup, *layout, "--set=timezone=UTC")
     assert restored.execute("SELECT subenabled FROM pg_subscription") == [(False,)]
+
+
+def test_repeated_restore_creates_empty_cluster(start_cluster, restored, tmp_path):
+    cluster = start_cluster(1)
+    backup = tmp_path / "backup"
+    run_mppctl("backup", "--dir", cluster.directory, "--to", backup)
+    command = ("restore", "--from", backup, "--dir", restored.directory, "--port", restored.port)
+    assert "rejects the settings" in get_mppctl_error(*command, "--set=work_mem=invalid")
+    for node in (restored.data_nodes[0], restored.coordinator):
+        shutil.rmtree(node.data_directory)
+        node.data_directory.mkdir()
+        assert f'node "{node.name}" is missing or empty' in get_mppctl_error(*command)
 
 
 def test_standby_in_a_path_with_a_colon(restored):

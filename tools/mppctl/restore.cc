@@ -146,6 +146,25 @@ std::string get_node_name_in_backup(const NodeConfig& node) {
   return node.is_coordinator() ? kBackupCoordinatorName : get_backup_node_name(node.data_index);
 }
 
+// The start copies the standby from the restored coordinator. A data node without a part starts
+// empty.
+bool is_in_backup(const Manifest& manifest, const Server& server) {
+  return server.get_node().role != Role::kStandby &&
+         manifest.has_part(get_node_name_in_backup(server.get_node()));
+}
+
+// The start would create a missing data directory empty.
+void check_installed_servers(const Manifest& manifest, const fs::path& directory) {
+  const ClusterConfig config = read_stored_config(directory);
+  for (const Server& server : select_servers(config, directory, {})) {
+    if (!is_in_backup(manifest, server) || server.has_data_directory()) continue;
+    throw_error(
+        "cannot continue the interrupted restore, because the data directory of node \"{}\" is "
+        "missing or empty; stop the cluster, empty \"{}\" and repeat the restore",
+        server.get_node().name, directory.string());
+  }
+}
+
 // Moves the verified files into place. A data node gets a new host directory around them.
 void install_servers(const ClusterConfig& config, const std::vector<Server>& servers,
                      const LaunchContext& context) {
@@ -201,6 +220,7 @@ size_t restore_files(Options options, const fs::path& directory) {
   const std::optional<std::string> unfinished_backup = read_file(directory / kRestoreMarkerName);
   const bool has_cluster = fs::exists(directory / kConfigFileName);
   if (has_cluster && unfinished_backup == manifest.consistent_at) {
+    check_installed_servers(manifest, directory);
     fmt::print("Continuing the interrupted restore of the commits up to {}.\n",
                manifest.consistent_at);
     return manifest.data_node_count;
@@ -224,12 +244,7 @@ size_t restore_files(Options options, const fs::path& directory) {
   }
   std::vector<Server> servers = select_servers(config, directory, {});
   for (const Server& server : servers) server.check_ports();
-  // The start copies the standby from the restored coordinator.
-  // A data node without a part starts empty.
-  std::erase_if(servers, [&](const Server& server) {
-    return server.get_node().role == Role::kStandby ||
-           !manifest.has_part(get_node_name_in_backup(server.get_node()));
-  });
+  std::erase_if(servers, [&](const Server& server) { return !is_in_backup(manifest, server); });
   const LaunchContext context = make_launch_context(config, directory, options);
   const absl::Cleanup remove_staging_directories = [&] {
     std::error_code ignored;
