@@ -314,3 +314,19 @@ def test_database_settings_do_not_affect_the_update(upgraded):
     query = "SELECT installed_version = default_version FROM pg_available_extensions"
     session = upgraded.connect(dbname="owned")
     assert session.execute(f"{query} WHERE name = 'pg_mpp'").fetchone() == (True,)
+
+
+@pytest.mark.previous_release
+def test_upgrade_restores_revoked_view(upgraded):
+    start_previous_release(upgraded)
+    upgraded.execute(
+        """CREATE ROLE "night shift"; REVOKE ALL ON mpp.nodes FROM PUBLIC;
+           REVOKE ALL ON FUNCTION mpp.get_nodes FROM PUBLIC;
+           GRANT SELECT ON mpp.nodes TO "night shift" WITH GRANT OPTION"""
+    )
+    query = """SELECT pg_get_acl('pg_class'::regclass, 'mpp.nodes'::regclass, 0)::text,
+                      pg_get_acl('pg_proc'::regclass, 'mpp.get_nodes'::regproc, 0)::text"""
+    privileges = upgraded.execute(query)
+    run_previous_mppctl(upgraded, "stop")
+    upgraded.start()
+    assert upgraded.execute(query) == privileges

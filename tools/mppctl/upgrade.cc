@@ -14,6 +14,37 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
 
+// The script from 0.1.0 creates mpp.nodes and its function anew. Their privileges are restored
+// outside that script, where they would count as initial ones, which pg_dump omits.
+constexpr char kUpdateStatement[] = R"(
+  DO $$
+  DECLARE
+    query constant text := $query$
+      SELECT array_agg(format('%s ON %s TO %s%s', privilege_type, name,
+                              CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+                              CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)),
+             array_agg(format('ALL ON %s FROM %s CASCADE', name,
+                              CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END))
+      FROM (SELECT 'mpp.nodes', relowner, relacl FROM pg_class WHERE oid = 'mpp.nodes'::regclass
+            UNION ALL
+            SELECT 'FUNCTION mpp.get_nodes', proowner, coalesce(proacl, acldefault('f', proowner))
+            FROM pg_proc WHERE oid = 'mpp.get_nodes'::regproc) AS objects (name, owner, items),
+           aclexplode(items)
+      WHERE grantee <> owner AND privilege_type IN ('SELECT', 'EXECUTE') $query$;
+    is_recreated constant boolean := extversion = '0.1.0' FROM pg_extension WHERE extname = 'pg_mpp';
+    old_grants text[];
+    new_grants text[];
+    revocations text[];
+    clause text;
+  BEGIN
+    EXECUTE query INTO old_grants, revocations;
+    ALTER EXTENSION pg_mpp UPDATE TO ')" MPP_VERSION R"(';
+    EXECUTE query INTO new_grants, revocations;
+    IF NOT is_recreated OR old_grants = new_grants THEN RETURN; END IF;
+    FOREACH clause IN ARRAY revocations LOOP EXECUTE 'REVOKE ' || clause; END LOOP;
+    FOREACH clause IN ARRAY coalesce(old_grants, '{}') LOOP EXECUTE 'GRANT ' || clause; END LOOP;
+  END $$)";
+
 // In earlier releases, a crash or a restore reset the sequences of an unlogged distributed table,
 // but kept its rows. Only values that the sequence has yet to return count, so it never moves back.
 // Fails while such a table cannot be read.
@@ -65,10 +96,9 @@ void execute_until_deadline(Connection& connection, const char* statement,
 // Does not wait for a standby. One that lacks the update runs it at its first start as coordinator.
 void update_extension(Connection& connection, Clock::time_point deadline) {
   const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
-  const std::string statement = fmt::format(
-      "SET synchronous_commit = local; SET lock_timeout = '{}s'; ALTER EXTENSION pg_mpp UPDATE TO "
-      "'{}'",
-      std::max<int64_t>(timeout.count(), 5), MPP_VERSION);
+  const std::string statement =
+      fmt::format("SET synchronous_commit = local; SET lock_timeout = '{}s'; {}",
+                  std::max<int64_t>(timeout.count(), 5), kUpdateStatement);
   const std::string context = connection.fetch_value(
       "SELECT format('in database \"%s\"', current_database()) || coalesce(', where prepared "
       "transactions may hold locks (' || string_agg(gid, ', ') || ')', '') "
