@@ -252,6 +252,10 @@ def test_stable_function_keeps_the_order_of_elements_and_branches(oracle):
         "SELECT n FROM generate_series(4, 1, -1) n LEFT JOIN routes ON id = n WHERE n <> 4 LIMIT 1",
         "SELECT upper(stop) FROM routes, unnest(stops) stop LIMIT 5",
         "SELECT id, stop FROM routes, unnest(stops) stop ORDER BY id",
+        "SELECT id, row_number() OVER (ORDER BY id DESC),"
+        " (SELECT count(*) FROM routes earlier WHERE earlier.id < routes.id) FROM routes",
+        "SELECT id, (SELECT count(*) FROM routes WHERE id < position)"
+        " FROM (SELECT id, row_number() OVER (ORDER BY id DESC) AS position FROM routes) numbered",
         "SELECT stop FROM routes, LATERAL (SELECT * FROM unnest(stops) stop ORDER BY 1 DESC) sorted"
         " WHERE id = 1",
         "WITH latest AS (SELECT later FROM routes r, LATERAL (SELECT id AS later FROM routes"
@@ -348,6 +352,14 @@ def test_stable_function_has_one_result_in_a_utility_statement(events):
            ALTER TABLE copies ALTER key TYPE bigint USING find_first(key % 2)"""
     )
     events.assert_same_result("SELECT count(DISTINCT key), count(DISTINCT first_id) FROM copies")
+
+
+def test_stable_function_does_not_sort_random_values(events):
+    events.execute(
+        "CREATE FUNCTION draw_value(int) RETURNS float STABLE LANGUAGE sql"
+        " AS 'SELECT random() FROM events'"
+    )
+    events.assert_same_result("SELECT max(draw_value(n)) > 0.1 FROM generate_series(1, 20) n")
 
 
 def test_partition_pruning_gets_the_result_of_the_filter(events):

@@ -117,6 +117,11 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
   }
   scope.node = std::move(node);
   const std::optional<OrderLevel> level = get_visible_order_level(*scope.query, scope.node);
+  if (level && is_order_repeatable() && scope.query->hasSubLinks) {
+    List* expressions =
+        call_postgres([&] { return lappend(list_copy(scope.query->targetList), from->quals); });
+    preserve_loop_order(plan_, scope.node, list_read_columns(expressions, scope));
+  }
   // A repeatable order includes this one, and is defined where it is needed.
   scope.row_order = level && !is_order_repeatable() ? define_row_order(plan_, scope.node, *level)
                                                     : get_output_order(scope.node);

@@ -3,6 +3,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/binder/repeatable_order.h"
 #include "coordinator/query/binder/window_order.h"
 #include "postgres/datum_conversion.h"
 
@@ -217,6 +218,9 @@ void Binder::bind_windows(List* targets, Scope& scope) {
                           window.partition_keys.end());
     scope.node = add_projection(std::move(scope.node), std::move(projection));
     sequence.add_window(scope.node, std::move(window), clause == clauses.back());
+  }
+  if (is_order_repeatable() && scope.query->hasSubLinks) {
+    preserve_loop_order(plan_, scope.node, list_read_columns(targets, scope));
   }
   // PostgreSQL moves a filter below the windows only if it reads keys that all of them have.
   if (clauses.size() > 1) protect_partitions(plan_, scope.node, partition_keys);

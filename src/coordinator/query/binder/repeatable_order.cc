@@ -2,6 +2,7 @@
 
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/implied_order.h"
+#include "coordinator/query/binder/plan_copy.h"
 #include "coordinator/query/postgres_tree.h"
 
 namespace mpp {
@@ -145,6 +146,10 @@ void append_repeatable_order(QueryPlan& plan, PlanNode& node, const std::vector<
 
 void sort_repeatably(QueryPlan& plan, PlanNode& node, const std::vector<ColumnId>& columns) {
   restore_order(node, define_total_order(plan, node, columns).keys);
+}
+
+void preserve_loop_order(QueryPlan& plan, PlanNode& node, const std::vector<ColumnId>& columns) {
+  if (!is_repeatable(plan, node)) restore_order(node, define_loop_order(plan, node, columns).keys);
 }
 
 bool multiplies_rows(PlanNode& node) { return multiplies_rows(node, {}); }

@@ -20,6 +20,10 @@ void append_repeatable_order(QueryPlan& plan, PlanNode& node, const std::vector<
 // Sorts `node` by that order.
 void sort_repeatably(QueryPlan& plan, PlanNode& node, const std::vector<ColumnId>& columns);
 
+// Sorts `node` by the part of that order that its operators determine. Call this before a subquery
+// is joined, which can move the operators that are not repeatable into a shared plan.
+void preserve_loop_order(QueryPlan& plan, PlanNode& node, const std::vector<ColumnId>& columns);
+
 // Returns whether `node` can stream far more rows than its inputs have, as a series or a cross join
 // does. A reader of only its first rows cannot wait for all of them.
 bool multiplies_rows(PlanNode& node);

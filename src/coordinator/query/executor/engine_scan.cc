@@ -170,7 +170,12 @@ void EngineScan::run_reached_initplans() {
 // A correlated subquery or a stable function runs again for equal arguments, and a statement such
 // as DELETE ... WHERE id <> (SELECT id ... LIMIT 1) relies on getting the same row each time.
 bool EngineScan::needs_repeatable_order() const {
-  if (!is_table_scan()) return is_in_stable_function();
+  if (!is_table_scan()) {
+    // A sort by random values would make the first ones small.
+    return is_in_stable_function() && !call_postgres([&] {
+             return contain_volatile_functions(get_field<Node>(query_fields_, kQueryField));
+           });
+  }
   if (boolVal(list_nth(node_->custom_private, kIsOrderUnusedField))) return false;
   return is_in_stable_function() || have_parameters_changed_ ||
          boolVal(list_nth(node_->custom_private, kIsInRepeatedFunctionField));
