@@ -125,6 +125,16 @@ def test_cursor_keeps_its_children_and_inlined_functions(oracle, query):
         oracle.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize(
+    "query", ["SELECT count(*) FROM recent", "SELECT recent, ARRAY(SELECT id) FROM recent"]
+)
+def test_cursor_outlives_its_view(oracle, query):
+    oracle.execute("CREATE TABLE orders AS SELECT 1 AS id; CREATE VIEW recent AS TABLE orders")
+    oracle.execute(f"BEGIN; DECLARE report CURSOR FOR {query}; DROP VIEW recent")
+    oracle.assert_same_outcome("FETCH report")
+    oracle.execute("ROLLBACK")
+
+
 @pytest.fixture
 def rates(oracle):
     oracle.execute(

@@ -13,7 +13,9 @@ namespace {
 
 bool has_relation(const EState& executor, bool (*predicate)(Relation)) {
   foreach_node(RTEPermissionInfo, permission, executor.es_rteperminfos) {
-    Relation relation = relation_open(permission->relid, AccessShareLock);
+    Relation relation = try_relation_open(permission->relid, AccessShareLock);
+    // The transaction has dropped the view of an open cursor, which may have been a barrier.
+    if (relation == nullptr) return true;
     const bool is_match = predicate(relation);
     relation_close(relation, NoLock);
     if (is_match) return true;
