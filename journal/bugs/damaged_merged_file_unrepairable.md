@@ -24,7 +24,8 @@ Rejected:
 - Keeping the ids in the segment's record, which stays in memory.
 
 **Cost.** One more transfer for a small merge of over 512 kB. A merged or split file needs two more
-fsync calls, and its row id column once more on the disk.
+fsync calls, and its row id column once more on the disk: 0.9 bytes per row (4%) for two million rows
+that were sorted by one of 365 days, and 2.4 bytes (5%) in a random order.
 
 **Test.** `test_damaged_file_is_rebuilt_from_differently_merged_rows`,
 `test_lost_file_is_rebuilt_from_differently_merged_rows` and

@@ -15,7 +15,8 @@ A checksum for each table's records was rejected. A page holds records of many t
 node, replica or prepared record would still have affected all of them.
 
 **Cost.** Records take twice the disk space and WAL, and a start scans one more table. A commit still
-needs one flush.
+needs one flush. A one-row update wrote 3.5 kB of WAL on its node instead of 1.8 kB. In three alternating runs on
+a busy machine, the engine took 0.98 to 1.13 ms of processor time for it, against 1.09 to 1.14 ms.
 
 **Test.** `test_damaged_small_segment_without_a_mirror_affects_no_table` and
 `test_record_file_without_the_latest_changes_is_replaced` in `tests/test_store_damage.py`.
