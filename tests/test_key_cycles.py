@@ -62,6 +62,20 @@ def test_cycle_in_other_keys(session):
     session.assert_same_result("UPDATE t SET note = CASE id % 2 WHEN 0 THEN -id END")
 
 
+def test_values_of_different_keys_are_not_confused(connection):
+    connection.execute(REPLICATED)
+    first, second = connection.execute("""
+        SELECT min(indexrelid)::int, max(indexrelid)::int FROM pg_index
+        WHERE indrelid = 't'::regclass""").fetchone()
+    connection.execute(
+        f"INSERT INTO t SELECT n, 0, n FROM generate_series({first} - 50, {second} + 50) n"
+    )
+    for min_row_count in (-1, 0):
+        connection.execute(f"SET mpp.bulk_modification_rows = {min_row_count}")
+        for assignment in ("note = note - 1", "id = id - 1"):
+            assert connection.execute(f"UPDATE t SET {assignment}").rowcount > 100
+
+
 def test_keys_of_partitions_are_separate(session):
     session.execute("""
         CREATE TABLE t (id numeric, part int) PARTITION BY LIST (part) WITH (mpp.replicated);

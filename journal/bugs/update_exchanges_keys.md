@@ -10,4 +10,6 @@
   sends its keys to the coordinator.
 - **Tried:** Checking in the order of the rows would refuse `SET id = id - 1`, which works in a heap's
   physical order, because the shards have another order.
+- **Regression:** The review of this fix found false_key_cycle: a key was identified by the XOR of the hashes of
+  its value and of its index's OID, so values near two such OIDs formed cycles. It now has a 128-bit hash of both.
 - **Test:** `tests/test_key_cycles.py`.

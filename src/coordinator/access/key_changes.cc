@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 #include <roaring/roaring64map.hh>
 
 #include "common/hash.h"
@@ -19,14 +21,49 @@ namespace {
 
 constexpr size_t kMaxStoreBytes = size_t{16} << 20;
 // More old keys are matched in several passes, each for a part of the hashes.
-constexpr size_t kMaxPassKeyCount = 3'000'000;
+constexpr size_t kMaxPassKeyCount = 1'750'000;
 // Bounds the memory of the search. A cycle that needs a further dependency is not found.
 constexpr size_t kMaxDependencyCount = size_t{1} << 22;
 
 enum StoredColumn { kHashColumn, kRowNumberColumn, kFirstKeyColumn };
 
-int64_t read_integer(const Batch& batch, StoredColumn column, uint32_t row) {
-  return batch.columns[column].get_values<int64_t>()[row];
+Int128 read_hash(const Batch& batch, uint32_t row) {
+  return batch.columns[kHashColumn].get_values<Int128>()[row];
+}
+
+int64_t read_row_number(const Batch& batch, uint32_t row) {
+  return batch.columns[kRowNumberColumn].get_values<int64_t>()[row];
+}
+
+// The hashes stand for the keys, so they have 128 bits and cover an unambiguous encoding.
+void compute_hashes(uint32_t key_id, std::span<const Vector> key_columns,
+                    std::span<Int128> hashes) {
+  std::vector<Vector> columns;
+  for (const Vector& column : key_columns)
+    columns.push_back(flatten_vector(normalize_keys(column)));
+  std::string bytes;
+  const auto append_bytes = [&](const auto& value) {
+    bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
+  };
+  for (uint32_t row = 0; row < hashes.size(); ++row) {
+    bytes.clear();
+    append_bytes(key_id);
+    for (const Vector& column : columns) {
+      const bool is_null = column.nulls && column.nulls[row] != 0;
+      append_bytes(is_null);
+      if (is_null) continue;
+      visit_physical_type(column.physical_type, [&]<typename T>() {
+        const T& value = column.get_values<T>()[row];
+        if constexpr (std::is_same_v<T, std::string_view>) {
+          append_bytes(value.size());
+          bytes += value;
+        } else {
+          append_bytes(value);
+        }
+      });
+    }
+    hashes[row] = std::bit_cast<Int128>(XXH3_128bits(bytes.data(), bytes.size()));
+  }
 }
 
 // Returns the index of an edge on a cycle. `edges` is sorted.
@@ -71,7 +108,7 @@ void KeyChanges::add_versions(const std::shared_ptr<const TableDescriptor>& tabl
     };
     if (std::ranges::any_of(key.columns, is_missing)) continue;
     Batch batch{.row_count = values.row_count};
-    batch.columns = {make_flat_vector(TypeId::kInt64, values.row_count),
+    batch.columns = {make_flat_vector(TypeId::kUuid, values.row_count),
                      make_flat_vector(TypeId::kInt64, values.row_count)};
     for (const ColumnNumber number : key.columns) {
       const size_t index = std::ranges::find(column_numbers, number) - column_numbers.begin();
@@ -80,12 +117,11 @@ void KeyChanges::add_versions(const std::shared_ptr<const TableDescriptor>& tabl
           table->schema.columns[table->get_column_index(number)].type.id;
     }
     const auto key_columns = std::span(batch.columns).subspan(kFirstKeyColumn);
-    const std::span hashes(batch.columns[kHashColumn].get_values<uint64_t>(), batch.row_count);
-    hash_keys(key_columns, hashes);
+    compute_hashes(key.key_id, key_columns,
+                   {batch.columns[kHashColumn].get_values<Int128>(), batch.row_count});
     std::ranges::copy(row_numbers, batch.columns[kRowNumberColumn].get_values<int64_t>());
     std::vector<uint32_t> rows;
     for (uint32_t row = 0; row < batch.row_count; ++row) {
-      hashes[row] ^= hash_integer(key.key_id);
       const auto is_null = [&](const Vector& column) {
         return column.nulls && column.nulls[row] != 0;
       };
@@ -114,18 +150,18 @@ std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies() const {
   std::vector<Dependency> dependencies;
   const size_t pass_count = old_key_count_ / kMaxPassKeyCount + 1;
   for (size_t pass = 0; pass < pass_count && dependencies.size() < kMaxDependencyCount; ++pass) {
-    absl::flat_hash_map<int64_t, int64_t> old_holders;
-    const auto is_in_pass = [&](int64_t hash) {
+    absl::flat_hash_map<Int128, int64_t> old_holders;
+    const auto is_in_pass = [&](Int128 hash) {
       return static_cast<uint64_t>(hash) % pass_count == pass;
     };
     visit_keys(VersionKind::kOld, [&](size_t, const Batch& batch, uint32_t row) {
-      if (const int64_t hash = read_integer(batch, kHashColumn, row); is_in_pass(hash))
-        old_holders[hash] = read_integer(batch, kRowNumberColumn, row);
+      if (const Int128 hash = read_hash(batch, row); is_in_pass(hash))
+        old_holders[hash] = read_row_number(batch, row);
     });
     visit_keys(VersionKind::kNew, [&](size_t, const Batch& batch, uint32_t row) {
-      const int64_t hash = read_integer(batch, kHashColumn, row);
+      const Int128 hash = read_hash(batch, row);
       const auto holder = is_in_pass(hash) ? old_holders.find(hash) : old_holders.end();
-      const int64_t row_number = read_integer(batch, kRowNumberColumn, row);
+      const int64_t row_number = read_row_number(batch, row);
       if (holder != old_holders.end() && holder->second != row_number &&
           dependencies.size() < kMaxDependencyCount)
         dependencies.emplace_back(row_number, holder->second);
@@ -136,14 +172,14 @@ std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies() const {
 }
 
 void KeyChanges::report_dependency(Dependency dependency) const {
-  absl::flat_hash_set<int64_t> freed_hashes;
+  absl::flat_hash_set<Int128> freed_hashes;
   visit_keys(VersionKind::kOld, [&](size_t, const Batch& batch, uint32_t row) {
-    if (read_integer(batch, kRowNumberColumn, row) == dependency.second)
-      freed_hashes.insert(read_integer(batch, kHashColumn, row));
+    if (read_row_number(batch, row) == dependency.second)
+      freed_hashes.insert(read_hash(batch, row));
   });
   visit_keys(VersionKind::kNew, [&](size_t index, const Batch& batch, uint32_t row) {
-    if (read_integer(batch, kRowNumberColumn, row) != dependency.first ||
-        !freed_hashes.contains(read_integer(batch, kHashColumn, row))) {
+    if (read_row_number(batch, row) != dependency.first ||
+        !freed_hashes.contains(read_hash(batch, row))) {
       return;
     }
     DuplicateKey key{batches_[index].key_id};

@@ -14,6 +14,7 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxBatchRowCount = 1024;
+constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 
 std::vector<ColumnSchema> list_key_columns(const TableDescriptor& table) {
   std::vector<ColumnSchema> columns = table.schema.columns;
@@ -47,7 +48,9 @@ struct Command {
   VersionBatch& add_version(Relation relation, VersionKind kind) {
     VersionBatch& batch =
         batches.try_emplace({relation->rd_id, kind}, describe_table(relation), kind).first->second;
-    if (batch.row_numbers.size() == kMaxBatchRowCount) batch.move_rows(changes);
+    if (batch.row_numbers.size() == kMaxBatchRowCount ||
+        batch.values.get_byte_count() >= kMaxBatchBytes)
+      batch.move_rows(changes);
     batch.row_numbers.push_back(row_count);
     expects_new_version = kind == VersionKind::kOld;
     return batch;
