@@ -242,6 +242,39 @@ def test_upsert_changes_a_second_key_in_the_order_of_its_rows(oracle, bounds, sq
     assert outcome.sqlstate == sqlstate
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE t SET note = 'a' RETURNING *",
+        "UPDATE t SET price = price",
+        "UPDATE t SET tax = DEFAULT",
+        "UPDATE notes SET renamed = 'a'",
+        "UPDATE notes SET cost = 1",
+        """INSERT INTO t SELECT id + 100, id FROM t
+            ON CONFLICT (id) DO UPDATE SET note = excluded.tax RETURNING *""",
+        """MERGE INTO t USING generate_series(100, 400) n ON n = id
+            WHEN MATCHED AND n < 150 THEN DELETE WHEN MATCHED THEN UPDATE SET note = 'a'
+            WHEN NOT MATCHED THEN INSERT VALUES (n, n) RETURNING t.*""",
+        """MERGE INTO t USING generate_series(100, 400) n ON n = id
+            WHEN MATCHED AND n < 150 THEN UPDATE SET price = 1
+            WHEN MATCHED THEN UPDATE SET note = 'a'""",
+    ],
+)
+def test_update_computes_only_the_affected_generated_columns(oracle, statement):
+    function = "OR REPLACE FUNCTION compute_tax(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 +"
+    oracle.execute(f"""
+        SET mpp.bulk_modification_rows = 0;
+        CREATE {function} 1;
+        CREATE TABLE t (id int PRIMARY KEY, price int, note text,
+            tax int GENERATED ALWAYS AS (compute_tax(price)) STORED);
+        CREATE VIEW notes AS SELECT note AS renamed, tax, price AS cost FROM t;
+        INSERT INTO t SELECT n, n FROM generate_series(1, 300) n;
+        CREATE {function} 2""")
+    assert "MppModify" in str(oracle.mpp.execute(f"EXPLAIN {statement}").fetchall())
+    oracle.assert_same_result(statement)
+    oracle.assert_same_result("TABLE t")
+
+
 @pytest.mark.parametrize("options", ["FORMAT csv", "FORMAT text"])
 def test_inputs_on_the_nodes_have_their_own_line_ends(connection, options):
     # A trigger leaves all lines to the coordinator.

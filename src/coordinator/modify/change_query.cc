@@ -13,6 +13,10 @@ extern "C" {
 #include "access/sysattr.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_type.h"
+#include "optimizer/optimizer.h"
+#include "parser/parse_relation.h"
+#include "parser/parsetree.h"
+#include "rewrite/rewriteHandler.h"
 #include "utils/builtins.h"
 }
 
@@ -159,9 +163,27 @@ class ChangeQueryBuilder {
     List* complete_row = NIL;
     foreach_ptr(Node, value, add_generated_columns(target_, row)) {
       const bool is_generated = value != list_nth(row, foreach_current_index(value));
-      complete_row = lappend(complete_row, is_generated ? guard_new_value(value) : value);
+      complete_row = lappend(
+          complete_row,
+          is_generated ? select_generated_value(foreach_current_index(value) + 1, value) : value);
     }
     return complete_row;
+  }
+
+  // As in PostgreSQL, an update keeps a generated column unless it assigns one of its inputs. A row
+  // that moves to another partition counts as inserted.
+  Node* select_generated_value(int number, Node* computed_value) {
+    Bitmapset* inputs = nullptr;
+    pull_varattnos(build_column_default(target_, number), 1, &inputs);
+    const RTEPermissionInfo* permissions = getRTEPermissionInfo(
+        statement_.rteperminfos, rt_fetch(statement_.resultRelation, statement_.rtable));
+    if (!has_action(RowAction::kUpdate) || is_partition_key_assigned_ ||
+        bms_overlap(inputs, permissions->updatedCols))
+      return guard_new_value(computed_value);
+    if (!has_action(RowAction::kInsert)) return get_old_value(number);
+    CaseExpr* choice = add_case_branch(nullptr, test_action(RowAction::kInsert), computed_value);
+    choice->defresult = as<Expr>(get_old_value(number));
+    return as_node(choice);
   }
 
   // Keeps `value` from being evaluated for a row without a new version.
