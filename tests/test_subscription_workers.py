@@ -111,6 +111,30 @@ def test_two_phase_subscription_is_refused(cluster):
     assert cluster.execute("TABLE pg_subscription") == []
 
 
+def test_older_two_phase_subscription_gets_no_distributed_table(cluster):
+    cluster.execute("DROP TABLE accounts")
+    publisher = connect_publisher(cluster)
+    publisher.execute("CREATE TABLE notes (id int)")
+    cluster.execute("CREATE TABLE notes (id int) PARTITION BY LIST (id) USING heap")
+    cluster.execute("CREATE TABLE first_notes PARTITION OF notes FOR VALUES IN (1)")
+    # The files of the dropped table stay until the next checkpoint.
+    cluster.execute("CHECKPOINT")
+    create_subscription(cluster, "two_phase = true")
+    publisher.execute("CREATE TABLE events (id int)")
+    cluster.execute("CREATE TABLE events (id int)")
+    for statement in (
+        "ALTER SUBSCRIPTION s REFRESH PUBLICATION WITH (copy_data = false)",
+        "ALTER TABLE first_notes SET ACCESS METHOD mpp",
+        "ALTER TABLE notes ATTACH PARTITION events FOR VALUES IN (2)",
+        "CREATE TABLE other_notes PARTITION OF notes DEFAULT USING mpp",
+    ):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="two_phase"):
+            cluster.execute(statement)
+    publisher.execute("BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'x'")
+    publisher.execute("COMMIT PREPARED 'x'")
+    wait_until(lambda: cluster.execute("TABLE notes") == [(1,)])
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=psycopg.errors.FeatureNotSupported,

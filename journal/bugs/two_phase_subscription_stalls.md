@@ -4,6 +4,8 @@
 - **Symptom:** `two_phase = true` was accepted, and then failed on every attempt.
 - **Cause:** A transaction that writes a distributed table cannot be prepared.
 - **Fix:** Open: that would be a new feature. The option is refused at once, with a hint, in a database
-  that has distributed tables.
-- **Test:** `test_two_phase_subscription_is_refused`, and the expected failure
+  that has distributed tables. So is DDL that gives an older subscription with the option a distributed
+  table. If only a trigger writes one, the worker's error names the option.
+- **Test:** `test_two_phase_subscription_is_refused`,
+  `test_older_two_phase_subscription_gets_no_distributed_table`, and the expected failure
   `test_two_phase_subscription_stalls`, in `tests/test_subscription_workers.py`.

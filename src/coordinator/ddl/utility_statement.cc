@@ -251,6 +251,7 @@ Oid find_attached_table(Node* statement) {
 
 void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
   check_subscription_options(call.plan->utilityStmt);
+  const int two_phase_table_count = count_two_phase_tables(call.plan->utilityStmt);
   const size_t outer_statement_count = running_statements.size();
   call_cpp([&] {
     if (call.context == PROCESS_UTILITY_SUBCOMMAND) return;
@@ -266,6 +267,7 @@ void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
     running_statements.resize(outer_statement_count);
   }
   PG_END_TRY();
+  refuse_new_two_phase_tables(call.plan->utilityStmt, two_phase_table_count);
 }
 
 void finish_ddl_transaction() {
