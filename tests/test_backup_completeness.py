@@ -190,6 +190,32 @@ def test_restore_uses_a_node_that_was_drained_in_the_backup(tmp_path, backup):
         assert target.fetch_balance() == 0
 
 
+def test_leftover_node_of_the_original_does_not_stop_the_restored_cluster(tmp_path, backup):
+    with Hosts(tmp_path / "hosts", node_count=1) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.run("backup", hosts.coordinator, "--to", backup)
+        hosts.set_data_nodes(2)
+        leftover = hosts.data_nodes[1]
+        hosts.run("start", leftover)
+        hosts.run("resize", hosts.coordinator)
+        # The node follows a later timeline than that of the backup.
+        hosts.promote()
+        hosts.execute("UPDATE accounts SET balance = 1")
+        hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
+        hosts.set_data_nodes(1)
+        for node in hosts.nodes:
+            node.destroy()
+        for node in (hosts.coordinator, hosts.standby, *hosts.data_nodes):
+            shutil.rmtree(node.data_directory.parent)
+        hosts.start("restore", "--from", backup)
+        hosts.set_data_nodes(2)
+        hosts.run("start", leftover)
+        assert hosts.run("resize", hosts.coordinator, "--timeout=5", check=False).returncode != 0
+        assert "has been promoted" not in hosts.coordinator.read_log()
+        assert hosts.fetch_balance() == 0
+
+
 def test_restored_subscriptions_are_disabled(start_cluster, backup, restored):
     publisher, cluster = start_cluster(1, {"wal_level": "logical"}), start_cluster(1)
     publisher.execute("CREATE TABLE events (id int PRIMARY KEY) USING heap")

@@ -69,17 +69,6 @@ def test_disk_that_lacks_only_the_last_commit_is_refused(start_cluster, statemen
             cluster.execute(query)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no data node has seen the commit")
-def test_disk_that_lacks_a_commit_from_an_outage_of_all_nodes_is_refused(start_cluster):
-    cluster = start_cluster(1)
-    cluster.execute("CREATE TABLE notes (id int) USING heap")
-    cluster.data_nodes[0].kill()
-    old_disk = cluster.coordinator.copy_disk()
-    cluster.execute("INSERT INTO notes VALUES (1)")
-    cluster.coordinator.restore_disk(old_disk)
-    assert "old copy" in run_mppctl("start", "--dir", cluster.directory, check=False).stderr
-
-
 @pytest.mark.parametrize("is_current_node_running", [True, False])
 def test_old_disk_does_not_serve_from_a_stale_replica(start_cluster, is_current_node_running):
     cluster = start_cluster(2, has_mirrors=True)
@@ -254,6 +243,22 @@ def test_lost_standby_does_not_confirm_an_old_disk(hosts):
     for statement in (NOTES, "INSERT INTO notes VALUES (2)"):
         with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
             hosts.execute(statement)
+
+
+def test_old_standby_is_not_elected_with_the_wal_of_an_old_coordinator(hosts):
+    coordinator, standby = hosts.coordinator, hosts.standby
+    old_standby_disk, old_disk = standby.copy_disk(), coordinator.copy_disk()
+    hosts.execute("INSERT INTO notes VALUES (1)")
+    coordinator.destroy()
+    current_disk = coordinator.copy_disk("current_disk")
+    start_with_disk(hosts, standby, old_standby_disk)
+    start_with_disk(hosts, coordinator, old_disk)
+    hosts.wait_for_state("detached", standby)
+    assert hosts.run("promote", standby, "--timeout=3", check=False).returncode != 0
+    start_with_disk(hosts, coordinator, current_disk)
+    wait_for_sessions(hosts)
+    hosts.run("detach-standby", coordinator)
+    assert hosts.execute(NOTES) == [(1,)]
 
 
 def test_standby_that_has_followed_an_old_disk_does_not_stop_the_current_one(hosts):

@@ -2,11 +2,13 @@
 
 import shutil
 import subprocess
+from contextlib import suppress
 
 import psycopg
 
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query
+from harness.manual_hosts import ManualHosts
 
 IDS_PER_BLOCK = 819
 IDS_PER_STATUS_FILE = 1 << 20
@@ -42,6 +44,26 @@ def test_id_that_a_client_has_seen_is_not_assigned_again(start_cluster):
         restart_after_crash(cluster)
     assert cluster.fetch_value("SELECT txid_current()") > lost_id
     assert cluster.fetch_value(f"SELECT txid_status({lost_id})") == "aborted"
+
+
+def test_id_that_a_cut_off_coordinator_has_shown_is_not_assigned_by_its_successor(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        hosts.standby.kill()
+        shown_ids = []
+        with hosts.connect() as connection, suppress(psycopg.OperationalError):
+            for _ in range(2 * IDS_PER_BLOCK):
+                connection.execute("BEGIN")
+                shown_ids += connection.execute("SELECT txid_current()").fetchone()
+                connection.execute("ROLLBACK")
+        hosts.coordinator.kill()
+        hosts.run("start", hosts.standby)
+        hosts.promote()
+        ((next_id,),) = hosts.execute("INSERT INTO notes VALUES (1) RETURNING txid_current()")
+        assert all(shown_id < next_id for shown_id in shown_ids)
+        committed = f"SELECT id FROM unnest('{{{str(shown_ids)[1:-1]}}}'::bigint[]) AS id"
+        assert hosts.execute(f"{committed} WHERE txid_status(id) <> 'aborted'") == []
 
 
 def test_id_in_the_file_of_a_table_is_not_assigned_again(start_cluster):
@@ -90,7 +112,7 @@ def test_savepoint_gets_an_id_during_the_wraparound_warning(start_cluster):
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     # The warning begins 40 million ids before the wraparound. While the data node is down, the hold
     # on pg_xact keeps autovacuum from ending it.
-    restart_before_wraparound(cluster, 30 * IDS_PER_STATUS_FILE, "--node", "coordinator")
+    restart_before_wraparound(cluster, 30 * IDS_PER_STATUS_FILE, "--node=coordinator", "--force")
     connection = stop_background_flushes(cluster)
     warnings = []
     connection.add_notice_handler(warnings.append)

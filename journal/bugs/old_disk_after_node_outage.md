@@ -1,10 +1,15 @@
-# An old disk can lack a commit from an outage of most data nodes
+# An old disk could lack a commit from an outage of most data nodes
 
-- **Found by:** The analysis of the fix for `known_old_disk_undetected`.
-- **Symptom:** A heap table commits while most data nodes are down. If the coordinator then starts
-  with an older disk, and no node that has seen the commit answers, the commit is missing.
-- **Cause:** Only the nodes that are up store a commit's position.
-- **Fix:** Open. No check can tell such a disk from the current one. Refusing these commits would
-  break the promise that work which needs no lost node goes on.
-- **Test:** `tests/test_old_coordinator_disks.py`,
-  `test_disk_that_lacks_a_commit_from_an_outage_of_all_nodes_is_refused`, an expected failure.
+- **Found by:** The analysis of the fix for `known_old_disk_undetected`, and the independent check
+  of recorded histories (`old_disk_serves_heap_before_nodes_start`).
+- **Symptom:** A heap table committed while most data nodes were down. An older disk of the
+  coordinator was then accepted without that commit. Without a standby, such a disk also served
+  heap tables until a node answered.
+- **Cause:** Only the nodes that were up stored a commit's position, and an unconfirmed coordinator
+  held back only the work that needs a node.
+- **Fix:** A commit needs half of the nodes that hold replicas, and an unconfirmed coordinator
+  answers only status queries. In such an outage, heap writes and DDL now fail, unless they set
+  `synchronous_commit = local` or the operator runs `mppctl start --force`.
+- **Rejected:** A stricter start cannot replace that cost. If no node was up, all disks equal those
+  after a power cut without the commit. Otherwise every start would need all nodes.
+- **Test:** `tests/test_commit_quorum.py`, its first three tests.

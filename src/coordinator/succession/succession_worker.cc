@@ -194,6 +194,9 @@ class SuccessionWorker final : SuccessionEnvironment {
     observation.is_in_recovery = RecoveryInProgress();
     observation.command = get_submitted_command();
     observation.is_partner_isolated = probe_lost_majority(observation);
+    observation.has_followed_old_disk =
+        observation.partner && observation.partner->history_state == HistoryState::kOutdated &&
+        observation.partner->stream_token == get_stream_token();
     if (!observation.is_in_recovery) {
       if (!check_standby_stream(observation.partner)) {
         write_log("this coordinator's disk is an old copy: its standby has replayed other WAL");
@@ -222,16 +225,19 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     PartnerStatus status = succession_.get_status();
     const SuccessionRole role = status.state.role;
-    // The voters have checked the winner's disk.
+    // The voters have checked the winner's disk. A standby's positions may come from the WAL of an
+    // old disk, however, so its dispatcher still asks half of the nodes.
     if (role != previous_role &&
         (previous_role == SuccessionRole::kPrimary || previous_role == SuccessionRole::kStandby)) {
-      confirm_history();
+      const bool is_final = previous_role == SuccessionRole::kPrimary ||
+                            observation.command == OperatorCommand::kForceAlone;
+      is_final ? confirm_history() : note_standby_agreement();
     }
     status.wal_position = wal_position;
     if (role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
     status.history_state = get_history_state();
     status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
-    status.stream_token = get_stream_token();
+    status.stream_token = role == SuccessionRole::kStandby ? get_stream_token() : streaming_token_;
     status.is_replay_blocked = is_blocked;
     // After pg_promote(), a standby without an election record can never commit.
     const bool may_be_superseded = succession_.may_be_superseded(delays) ||
@@ -325,6 +331,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
     if (standby_position && is_attached) note_standby_agreement();
+    streaming_token_ = standby_position ? standby_token_ : 0;
     has_compared_wal_ |= standby_position.has_value();
     monitor_.take_sample(standby_position.value_or(0));
     return true;
@@ -413,6 +420,8 @@ class SuccessionWorker final : SuccessionEnvironment {
   std::optional<uint64_t> first_partner_position_;
   // The token that this coordinator's standby last reported, or 0.
   uint64_t standby_token_ = 0;
+  // The same while that standby streams.
+  uint64_t streaming_token_ = 0;
   bool has_compared_wal_ = false;
   uint64_t partner_election_id_ = 0;
   std::optional<SuccessionRole> logged_role_;

@@ -83,6 +83,8 @@ void Succession::run_standby(const SuccessionObservation& observation, int delay
                                   partner->history_state != HistoryState::kOutdated;
   count_unhealthy_ticks(is_own_coordinator, observation.is_partner_isolated);
   if (observation.is_partner_shut_down) has_heard_partner_ = false;
+  // The WAL that an old disk has written since its start would hide the commits that both lack.
+  if (observation.has_followed_old_disk) state_.records.clear();
   // The state of an old disk must not replace the record with which this server can take over.
   if (partner && is_own_coordinator && partner->history_state == HistoryState::kConfirmed) {
     state_.records.clear();

@@ -27,7 +27,8 @@ struct PartnerStatus {
   HistoryState history_state = HistoryState::kConfirmed;
   // Of a server that is not in recovery.
   uint32_t timeline = 0;
-  // Of a standby: identifies the run of the server in its WAL streams.
+  // Of a standby: identifies the run of the server in its WAL streams. Of a coordinator: that of
+  // the standby that streams from it, and thus has no WAL that the coordinator lacks; or 0.
   uint64_t stream_token = 0;
   // Of a standby: whether it must be restarted before it can replay more WAL.
   bool is_replay_blocked = false;
@@ -56,6 +57,8 @@ struct SuccessionObservation {
   bool is_replication_stalled = false;
   // On a standby: whether it reaches most nodes of its coordinator's PartnerStatus::lost_majority.
   bool is_partner_isolated = false;
+  // On a standby: whether it has streamed from a coordinator whose disk is an old copy.
+  bool has_followed_old_disk = false;
   // On a coordinator: whether a replica streams WAL with little lag.
   bool is_replica_current = false;
   // On a coordinator: the voters that a new election record would list.

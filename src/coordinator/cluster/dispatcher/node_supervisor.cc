@@ -180,15 +180,19 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
 }
 
 // Each commit is stored by half of the nodes before it is acknowledged, and by more than half if
-// the server has a standby.
+// the server has a standby. A node that has lost its disk cannot object, so it does not count. Once
+// all nodes have answered, waiting could reveal nothing more.
 void NodeSupervisor::run_deferred_activations() {
   if (get_history_state() == HistoryState::kUnconfirmed) {
     const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
-    const size_t answer_count = std::ranges::count_if(
-        listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
+    const size_t consent_count = std::ranges::count_if(
+        listed_nodes, [&](NodeIndex index) { return nodes_[index].has_accepted_disk; });
     const bool is_half_enough =
         has_standby_agreed() && std::chrono::steady_clock::now() >= objection_deadline_;
-    if (2 * answer_count + (is_half_enough ? 1 : 0) > listed_nodes.size()) confirm_history();
+    if (2 * consent_count + (is_half_enough ? 1 : 0) > listed_nodes.size() ||
+        std::ranges::all_of(listed_nodes,
+                            [&](NodeIndex index) { return nodes_[index].has_answered; }))
+      confirm_history();
   }
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (const auto is_disk_outdated = std::exchange(nodes_[index].deferred_activation, {}))
@@ -205,17 +209,24 @@ void NodeSupervisor::release_node(NodeIndex node_index, const std::string& reaso
 }
 
 void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
-  if (is_superseded(history_, state)) {
+  // Another node may be left over from the cluster whose backup was restored here.
+  const bool is_listed = list_nodes_with_replicas().contains(node_index);
+  if (is_listed && is_superseded(history_, state)) {
     is_superseded_ = true;
     wake_main_thread_();
   }
   Node& node = nodes_[node_index];
-  node.has_answered = true;
   node.is_released = false;
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
-  if (mismatch && mismatch->is_coordinator_outdated &&
-      list_nodes_with_replicas().contains(node_index)) {
+  node.has_accepted_disk |= !mismatch;
+  node.has_answered |= !mismatch || mismatch->is_node_outdated;
+  // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.
+  if (mismatch && history_.epochs.size() == 1 &&
+      std::ranges::none_of(nodes_, &Node::has_accepted_disk)) {
+    revoke_history_confirmation();
+  }
+  if (mismatch && mismatch->is_coordinator_outdated && is_listed) {
     reject_history(mismatch->reason);
   }
   if (get_history_state() == HistoryState::kOutdated) {

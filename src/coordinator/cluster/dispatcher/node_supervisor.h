@@ -60,8 +60,10 @@ class NodeSupervisor {
     uint64_t handshake_request_id = 0;
     // ActivateNode::min_vote_number of the last activation.
     uint64_t min_vote_number = 0;
-    // Whether the node has presented its disk to this dispatcher.
+    // Whether the node has presented its own disk, or an empty one, to this dispatcher.
     bool has_answered = false;
+    // Whether that disk was its current one, as far as this coordinator can tell.
+    bool has_accepted_disk = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.

@@ -40,6 +40,11 @@ ShardControl::ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layo
 }
 
 bool ShardControl::handle_message(const NodeMessage& message) {
+  if (position_request_id_ != 0 && message.control.request_id == position_request_id_) {
+    if (std::holds_alternative<EmptyReply>(message.control.body))
+      position_nodes_.insert(message.node_index);
+    return has_event_ = true;
+  }
   const bool is_handled = std::visit(
       [&]<typename Body>(const Body& body) {
         if constexpr (std::is_constructible_v<ReplicaReply, std::in_place_type_t<Body>, Body>) {
@@ -115,12 +120,8 @@ void ShardControl::apply_session_requests() {
 }
 
 void ShardControl::update_quorum() {
-  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
-  const size_t up_count = std::ranges::count_if(listed_nodes, [](NodeIndex index) {
-    return get_node_status(index).get_state() == NodeState::kUp;
-  });
   std::atomic<bool>& is_minority_accepted = get_control_state().is_minority_accepted;
-  const bool is_minority = 2 * up_count < listed_nodes.size();
+  const bool is_minority = are_most_nodes_down();
   if (!is_minority) is_minority_accepted = false;
   lacks_quorum_ = is_minority && !is_minority_accepted;
 }
@@ -172,7 +173,30 @@ uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
   return request_id;
 }
 
+// An older disk of the coordinator asks the nodes of its own map. When the set of nodes changes,
+// half of the previous set must therefore be able to detect a disk without the change.
+bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
+  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  if (listed_nodes == list_nodes_with_replicas(layout.map)) return true;
+  if (position_request_id_ == 0) position_request_id_ = supervisor_.allocate_request_id();
+  size_t up_count = 0;
+  for (const NodeIndex index : listed_nodes) {
+    const uint32_t generation = get_node_status(index).get_generation();
+    if (!get_node_status(index).is_reachable(generation)) continue;
+    ++up_count;
+    if (position_connections_.emplace(index, generation).second) {
+      supervisor_.send({index, generation},
+                       {position_request_id_, StoreCommitPosition{layout_position_}});
+    }
+  }
+  return 2 * position_nodes_.size() >= listed_nodes.size() ||
+         (get_control_state().is_minority_accepted && position_nodes_.size() >= up_count);
+}
+
 void ShardControl::write_layout(const ClusterLayout& layout) {
+  position_request_id_ = 0;
+  position_connections_.clear();
+  position_nodes_.clear();
   hit_fault_point("shard_map_before_flush");
   call_postgres([] { StartTransactionCommand(); });
   // A backup takes the nodes' snapshots in its pause, and needs the map that belongs to them.
@@ -183,7 +207,9 @@ void ShardControl::write_layout(const ClusterLayout& layout) {
 
 bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
   if (layout_position_ == 0) write_layout(layout);
-  if (layout_position_ == 0 || !try_replicate_in_dispatcher(layout_position_)) return false;
+  if (layout_position_ == 0 || !try_replicate_in_dispatcher(layout_position_) ||
+      !try_store_layout_position(layout))
+    return false;
   publish_shard_map(layout.map, layout.nodes);
   if (std::exchange(nodes_, layout.nodes) != layout.nodes) supervisor_.update_endpoints();
   next_summary_time_ = {};

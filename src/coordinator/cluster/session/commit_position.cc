@@ -1,8 +1,14 @@
 #include "coordinator/cluster/session/commit_position.h"
 
-#include <algorithm>
+#include <sys/socket.h>
 
+#include <algorithm>
+#include <thread>
+
+#include "common/log.h"
 #include "coordinator/cluster/session/node_requests.h"
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/settings.h"
 
@@ -10,6 +16,9 @@
 
 extern "C" {
 #include "access/xlog.h"
+#include "libpq/libpq-be.h"
+#include "replication/logicalworker.h"
+#include "storage/ipc.h"
 }
 
 namespace mpp {
@@ -30,50 +39,119 @@ bool has_succeeded(PendingReply& reply) {
   }
 }
 
-void request_flushes(uint64_t position, std::span<const NodeIndex> participants) {
-  std::vector<NodeIndex> candidates;
-  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
-  for (NodeIndex index = 0; index < nodes.size(); ++index) {
-    if (!nodes[index].is_drained) candidates.push_back(index);
-  }
-  // A start needs more than half of the nodes, but with a standby half of them can suffice.
-  const size_t required_count = (candidates.size() + (is_standby_configured() ? 2 : 1)) / 2;
-  std::ranges::stable_partition(
-      candidates, [&](NodeIndex index) { return std::ranges::count(participants, index) > 0; });
-  std::vector<PendingReply> replies;
-  auto next_candidate = candidates.begin();
-  size_t stored_count = 0;
-  for (const auto start_time = Clock::now(); Clock::now() - start_time < get_peer_timeout();) {
-    const bool is_hedging = Clock::now() - start_time >= kHedgeDelay;
-    for (; next_candidate != candidates.end() &&
-           (is_hedging || stored_count + replies.size() < required_count);
-         ++next_candidate) {
-      if (is_node_up(*next_candidate))
-        replies.emplace_back(*next_candidate, StoreCommitPosition{position});
+// Only a client or a publisher receives an acknowledgement.
+bool is_commit_acknowledged() {
+  return (AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress &&
+         !RecoveryInProgress();
+}
+
+class PositionRequests {
+ public:
+  PositionRequests(uint64_t position, std::span<const NodeIndex> participants)
+      : position_(position), participants_(participants) {}
+
+  // Returns false if too few nodes are left. A subscription's worker cannot withhold its
+  // acknowledgement, so it waits until it is terminated.
+  bool await_quorum() {
+    for (auto quorum_time = start_time_;; receive_replies()) {
+      const bool has_timed_out = Clock::now() - start_time_ >= get_peer_timeout();
+      send_requests();
+      if (stored_count_ >= preferred_count_) return true;
+      if ((stored_count_ >= required_count_ || get_control_state().is_minority_accepted) &&
+          (replies_.empty() || has_timed_out))
+        return true;
+      if (stored_count_ + replies_.size() >= required_count_ &&
+          !(ProcDiePending && has_timed_out)) {
+        quorum_time = Clock::now();
+      } else if (ProcDiePending ||
+                 (!IsLogicalWorker() && Clock::now() - quorum_time >= get_peer_timeout())) {
+        return false;
+      }
     }
-    if (replies.empty()) return;
-    wait_for_messages(kHedgeDelay);
-    std::erase_if(replies, [&](PendingReply& reply) {
-      if (!reply.is_ready()) return false;
-      stored_count += has_succeeded(reply) ? 1 : 0;
+  }
+
+ private:
+  void send_requests() {
+    const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+    required_count_ = (listed_nodes.size() + 1) / 2;
+    // Half of the nodes can decide an election.
+    preferred_count_ = is_standby_configured() ? listed_nodes.size() / 2 + 1 : required_count_;
+    stored_count_ = std::ranges::count_if(
+        stored_nodes_, [&](NodeIndex index) { return listed_nodes.contains(index); });
+    const bool is_hedging = Clock::now() - start_time_ >= kHedgeDelay;
+    const auto send_request = [&](NodeIndex index) {
+      if (stored_count_ + (is_hedging ? 0 : replies_.size()) >= preferred_count_ ||
+          !listed_nodes.contains(index) || stored_nodes_.contains(index) || !is_node_up(index) ||
+          !asked_connections_.emplace(index, get_node_status(index).get_generation()).second)
+        return;
+      try {
+        replies_.insert_or_assign(index, PendingReply(index, StoreCommitPosition{position_}));
+      } catch (const Error&) {
+        // The node counts as down until its next connection.
+      }
+    };
+    std::ranges::for_each(participants_, send_request);
+    std::ranges::for_each(listed_nodes, send_request);
+  }
+
+  void receive_replies() {
+    if (replies_.empty()) return std::this_thread::sleep_for(kHedgeDelay);
+    try {
+      wait_for_messages(kHedgeDelay);
+    } catch (const Error&) {
+      // The dispatcher is not available.
+      return replies_.clear();
+    }
+    std::erase_if(replies_, [&](auto& entry) {
+      if (!entry.second.is_ready()) return false;
+      if (has_succeeded(entry.second)) stored_nodes_.insert(entry.first);
       return true;
     });
-    if (stored_count >= required_count) return;
   }
-}
+
+  const uint64_t position_;
+  const std::span<const NodeIndex> participants_;
+  const Clock::time_point start_time_ = Clock::now();
+  // A node and the generation of its connection.
+  std::set<std::pair<NodeIndex, uint32_t>> asked_connections_;
+  std::map<NodeIndex, PendingReply> replies_;
+  std::set<NodeIndex> stored_nodes_;
+  // These count the nodes of the current map.
+  size_t stored_count_ = 0;
+  size_t required_count_ = 0;
+  size_t preferred_count_ = 0;
+};
 
 }  // namespace
 
+void require_commit_quorum() {
+  // The dispatcher waits for the standby before it connects to any node, and so will the commit.
+  if (is_standby_required() && get_control_state().published_map.get_version() == 0) return;
+  if (!is_commit_acknowledged() || wait_for_dispatcher([] {
+        return get_control_state().is_minority_accepted || !are_most_nodes_down();
+      }))
+    return;
+  for (const NodeIndex index : list_nodes_with_replicas()) {
+    if (is_node_up(index)) continue;
+    throw Error(sqlstate::kConnectionFailure,
+                fmt::format("a commit needs half of the data nodes, and {}",
+                            make_node_error(index).get_info().message),
+                {}, "Start the nodes. If they are lost, run \"mppctl start --force\".");
+  }
+}
+
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept {
   // A position that a crash or a promotion can lose would make the nodes reject the current disk.
-  if (RecoveryInProgress() || GetFlushRecPtr(nullptr) < position ||
+  if (!is_commit_acknowledged() || GetFlushRecPtr(nullptr) < position ||
       !wait_for_standby(position, std::chrono::milliseconds(0)))
     return;
   try {
-    request_flushes(position, participants);
+    if (PositionRequests(position, participants).await_quorum()) return;
   } catch (const std::exception&) {
-    // The dispatcher is not available, so all nodes count as down.
+    // The dispatcher has not published a map.
   }
+  write_log("a commit is not acknowledged, because too few data nodes have stored its position");
+  if (MyProcPort != nullptr) shutdown(MyProcPort->sock, SHUT_RDWR);
 }
 
 }  // namespace mpp

@@ -1,5 +1,8 @@
 #pragma once
 
+// A commit is acknowledged only when half of the nodes that hold replicas know its position. A
+// started coordinator asks more than half, so it meets one that detects a disk without the commit.
+
 #include <cstdint>
 #include <span>
 
@@ -7,10 +10,14 @@
 
 namespace mpp {
 
-// For the commit callback. Waits until enough data nodes have flushed `position`, the end of a
-// commit record, that they detect any disk of the coordinator or its standby which lacks it. Nodes
-// that are down are not awaited, and none for longer than mpp.peer_timeout. `participants` are
-// asked first. Does nothing unless `position` is flushed, also on a required standby.
+// Precedes a record that store_commit_position() will store. Throws Error if too few nodes are up
+// for mpp.peer_timeout, or PostgresError.
+void require_commit_quorum();
+
+// For the commit callback. Waits until enough nodes have flushed `position`, the end of a commit
+// record. `participants` are asked first. If too few nodes remain, it closes the client's
+// connection, so that the commit is not acknowledged. Does nothing unless `position` is flushed,
+// also on a required standby.
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept;
 
 }  // namespace mpp

@@ -309,23 +309,30 @@ void set_write_callbacks(void (*flush)(), void (*send_final)()) {
 
 void refuse_prepare_transaction() {
   flush_writes();
-  state.is_preparing = state.participants.empty();
-  if (state.is_preparing) return begin_commit_replication();
+  if (state.participants.empty()) {
+    require_commit_quorum();
+    state.is_preparing = true;
+    return begin_commit_replication();
+  }
   throw Error(sqlstate::kFeatureNotSupported,
               "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
-              {}, "Use COMMIT, which is atomic across all nodes.");
+              {},
+              IsLogicalWorker() ? "Set two_phase = false for the subscription."
+                                : "Use COMMIT, which is atomic across all nodes.");
 }
 
 void prepare_commit() {
   call_postgres(install_commit_exit_handler);
   run_phase_one();
   if (!is_commit_synchronous()) return;
+  require_commit_quorum();
   state.is_synchronous = true;
   begin_commit_replication();
 }
 
 void prepare_two_phase_decision() {
   if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH) return;
+  require_commit_quorum();
   state.is_synchronous = true;
   begin_commit_replication();
 }
@@ -336,14 +343,11 @@ void end_transaction(bool is_committed) noexcept {
   const bool is_replicated = finish_commit_replication(is_committed);
   if (is_replicated) run_phase_two(finished.context.gxid, finished.participants, is_committed);
   release_shard_locks();
-  // Only a client or a publisher receives an acknowledgement.
-  if ((AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress) {
-    if (is_committed && finished.is_synchronous) {
-      store_commit_position(XactLastCommitEnd, finished.participants);
-    } else if (finished.is_preparing) {
-      // PostgreSQL keeps only the start of that record.
-      store_commit_position(ProcLastRecPtr + 1, {});
-    }
+  if (is_committed && finished.is_synchronous) {
+    store_commit_position(XactLastCommitEnd, finished.participants);
+  } else if (finished.is_preparing) {
+    // PostgreSQL keeps only the start of that record.
+    store_commit_position(ProcLastRecPtr + 1, {});
   }
   is_in_commit_callback = false;
 }

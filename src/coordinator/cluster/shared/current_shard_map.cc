@@ -66,15 +66,22 @@ void publish_shard_map(const ShardMap& map, const std::vector<ClusterNode>& node
   read_cache();
 }
 
-std::set<NodeIndex> list_nodes_with_replicas() {
-  const std::shared_ptr<const ShardMap> map = get_shard_map();
+std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map) {
   std::set<NodeIndex> node_indexes;
   const auto add_nodes = [&](const Shard& shard) {
     for (const ReplicaLocation replica : shard.replicas) node_indexes.insert(replica.node_index);
   };
-  add_nodes(map->replicated_shard);
-  std::ranges::for_each(map->shards, add_nodes);
+  add_nodes(map.replicated_shard);
+  std::ranges::for_each(map.shards, add_nodes);
   return node_indexes;
+}
+
+bool are_most_nodes_down() {
+  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  const size_t up_count = std::ranges::count_if(listed_nodes, [](NodeIndex index) {
+    return get_node_status(index).get_state() == NodeState::kUp;
+  });
+  return 2 * up_count < listed_nodes.size();
 }
 
 }  // namespace mpp

@@ -12,7 +12,9 @@ namespace mpp {
 // the first map, and throws Error or PostgresError if there is none.
 std::shared_ptr<const ShardMap> get_shard_map();
 // Returns the nodes that it lists.
-std::set<NodeIndex> list_nodes_with_replicas();
+std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map = *get_shard_map());
+// Returns whether fewer than half of those nodes are up.
+bool are_most_nodes_down();
 
 // Returns the newest published node list, or the configured one before the first map. After a call
 // of any of these three functions, get_data_nodes() has every node of the result.

@@ -2,21 +2,16 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 
+#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
-#include "postgres/settings.h"
 
 namespace mpp {
 namespace {
-
-constexpr int kPollMicroseconds = 5'000;
-constexpr std::chrono::seconds kFirstConnectionTimeout{2};
 
 struct HistoryCheck {
   std::atomic<HistoryState> state = HistoryState::kUnconfirmed;
@@ -27,22 +22,14 @@ struct HistoryCheck {
 
 HistoryCheck* check;
 
-bool is_any_node_untried() {
-  for (NodeIndex index = 0; index < get_node_count(); ++index) {
-    const NodeStatus& status = get_node_status(index);
-    if (status.get_state() == NodeState::kConnecting && status.get_last_error().empty())
-      return true;
+std::string describe_unavailable_node() {
+  for (const NodeState state : {NodeState::kRefused, NodeState::kDown}) {
+    for (NodeIndex index = 0; index < get_node_count(); ++index) {
+      if (get_node_status(index).get_state() == state)
+        return fmt::format(", and {}", make_node_error(index).what());
+    }
   }
-  return false;
-}
-
-void wait_while_unconfirmed(std::chrono::milliseconds timeout, bool (*should_wait)()) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (check->state == HistoryState::kUnconfirmed && should_wait() &&
-         std::chrono::steady_clock::now() < deadline) {
-    pg_usleep(kPollMicroseconds);
-    check_for_interrupts();
-  }
+  return "";
 }
 
 }  // namespace
@@ -62,6 +49,11 @@ void confirm_history() {
   check->state.compare_exchange_strong(expected, HistoryState::kConfirmed);
 }
 
+void revoke_history_confirmation() {
+  HistoryState expected = HistoryState::kConfirmed;
+  check->state.compare_exchange_strong(expected, HistoryState::kUnconfirmed);
+}
+
 void note_standby_agreement() { check->has_standby_agreed = true; }
 
 bool has_standby_agreed() { return check->has_standby_agreed; }
@@ -75,21 +67,20 @@ void reject_history(std::string_view reason) {
 std::string_view get_history_rejection() { return check->rejection.data(); }
 
 void require_current_history() {
-  static bool has_waited = false;
-  if (is_standby_configured()) {
-    wait_while_unconfirmed(get_peer_timeout(), [] { return true; });
-  } else if (!std::exchange(has_waited, true)) {
-    wait_while_unconfirmed(kFirstConnectionTimeout, is_any_node_untried);
-  }
+  (void)wait_for_dispatcher([] { return check->state != HistoryState::kUnconfirmed; });
   const HistoryState state = check->state;
   if (state == HistoryState::kOutdated) {
     throw Error(sqlstate::kConnectionFailure, std::string(get_history_rejection()), {},
                 "Start the coordinator with its current disk, or promote its standby.");
   }
-  if (state == HistoryState::kUnconfirmed && is_standby_configured()) {
-    throw Error(sqlstate::kConnectionFailure,
-                "most data nodes have not confirmed this coordinator's disk since its start", {},
-                "The view mpp.nodes shows the state of every node.");
+  if (state == HistoryState::kUnconfirmed) {
+    throw Error(
+        sqlstate::kConnectionFailure,
+        fmt::format("most data nodes have not confirmed this coordinator's disk since its start{}",
+                    describe_unavailable_node()),
+        {},
+        "Start the nodes that mpp.nodes shows as down. If they are lost, run \"mppctl "
+        "start --force\".");
   }
 }
 

@@ -16,6 +16,8 @@ void initialize_history_check();
 // These call no PostgreSQL function.
 HistoryState get_history_state();
 void confirm_history();
+// Undoes the confirmation of a new coordinator, which needed no data node.
+void revoke_history_confirmation();
 // Whether this server has all WAL of its attached standby. That standby may have been detached
 // since the disk was copied, so half of the data nodes must still answer.
 void note_standby_agreement();
@@ -24,9 +26,7 @@ bool has_standby_agreed();
 void reject_history(std::string_view reason);
 std::string_view get_history_rejection();
 
-// For sessions. Throws Error if the disk is an old copy. If that is not known yet, waits for the
-// data nodes. Without their confirmation it then throws only if the server has a partner, which may
-// have replaced it.
+// For sessions. Throws Error unless the disk is confirmed within mpp.peer_timeout.
 void require_current_history();
 
 }  // namespace mpp

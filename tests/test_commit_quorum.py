@@ -1,0 +1,155 @@
+"""A commit is acknowledged only if every start of the coordinator meets a node that knows it."""
+
+import re
+import shutil
+import time
+
+import psycopg
+import pytest
+
+from harness import run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.shards import list_copy_counts, wait_for_removal
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+SETTINGS = {"mpp.peer_timeout": "3s", "max_prepared_transactions": 2}
+MIRROR_SETTINGS = {**SETTINGS, "mpp.failover_delay": "100ms"}
+
+
+def wait_for_up_count(cluster, up_count):
+    query = "SELECT count(*) FROM mpp.nodes WHERE state = 'up'"
+    wait_until(lambda: cluster.fetch_value(query) == up_count)
+
+
+def remove_node(cluster, node):
+    node.kill()
+    wait_for_removal(cluster, node)
+
+
+def copy_idle_disk(coordinator):
+    """Waits for the resolver's last new transaction id, which would give the old disk away."""
+    time.sleep(2)
+    return coordinator.copy_disk()
+
+
+def start_nodes(cluster, nodes):
+    selection = [f"--node={node.name}" for node in nodes]
+    run_mppctl("start", "--dir", cluster.directory, *selection, check=False)
+
+
+def test_commit_is_refused_while_most_nodes_are_down(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    cluster.execute("BEGIN; INSERT INTO notes VALUES (0); PREPARE TRANSACTION 'earlier'")
+    cluster.data_nodes[0].kill()
+    wait_for_up_count(cluster, 0)
+    for statement in (
+        "INSERT INTO notes VALUES (1)",
+        "BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'later'",
+        "COMMIT PREPARED 'earlier'",
+    ):
+        with pytest.raises(psycopg.OperationalError, match=r"needs half of the data nodes.*data0"):
+            cluster.execute(statement)
+    assert cluster.execute("TABLE notes") == []
+
+    # The ways out for an operator.
+    cluster.execute("ALTER SYSTEM SET work_mem = '5MB'")
+    cluster.execute("SET synchronous_commit = local; INSERT INTO notes VALUES (2)")
+    run_mppctl("start", "--dir", cluster.directory, "--node=coordinator", "--force")
+    cluster.execute("COMMIT PREPARED 'earlier'")
+    assert cluster.execute("TABLE notes ORDER BY id") == [(0,), (2,)]
+
+
+def test_commit_that_loses_its_nodes_after_the_decision_is_not_acknowledged(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    create_accounts(cluster)
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
+    deposit = run_in_background(cluster.execute, DEPOSIT)
+    cluster.coordinator.wait_for_fault("commit_after_decision")
+    cluster.data_nodes[0].kill()
+    cluster.coordinator.disarm_fault("commit_after_decision")
+    assert isinstance(deposit.exception(), psycopg.OperationalError)
+    cluster.start()
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_unconfirmed_old_disk_does_not_serve_heap_tables(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    old_disk = cluster.coordinator.copy_disk()
+    cluster.execute("INSERT INTO notes VALUES (1)")
+    cluster.kill()
+    cluster.coordinator.restore_disk(old_disk)
+    start_nodes(cluster, [cluster.coordinator])
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+
+
+def test_node_with_an_empty_disk_does_not_confirm_an_old_disk(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    coordinator, (stale_node, empty_node, _) = cluster.coordinator, cluster.data_nodes
+    create_accounts(cluster)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    with coordinator.pause():
+        stale_node.kill()
+        old_disk = coordinator.copy_disk()
+    cluster.execute("INSERT INTO notes VALUES (1)")
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    empty_node.destroy()
+    shutil.rmtree(empty_node.data_directory)
+    start_nodes(cluster, [coordinator, stale_node, empty_node])
+    answers = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'is empty|waits for most' OR state = 'up'"
+    wait_until(lambda: len(cluster.execute(answers)) == 2)
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+
+
+def test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk(start_cluster):
+    cluster = start_cluster(3, MIRROR_SETTINGS, has_mirrors=True)
+    coordinator, (first_node, second_node, _) = cluster.coordinator, cluster.data_nodes
+    cluster.stop()
+    path = cluster.directory / "cluster.toml"
+    path.write_text(re.sub(r"mirrors = \w+", "mirrors = 2", path.read_text()))
+    cluster.start()
+    wait_until(lambda: set(list_copy_counts(cluster)) == {3})
+    create_accounts(cluster)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    old_disk = copy_idle_disk(coordinator)
+    remove_node(cluster, first_node)
+    remove_node(cluster, second_node)
+    cluster.execute("INSERT INTO notes VALUES (1)")
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    start_nodes(cluster, [coordinator, first_node, second_node])
+    with pytest.raises(psycopg.OperationalError, match=r"disk is an old copy|have not confirmed"):
+        cluster.execute("TABLE notes")
+
+
+def test_old_disk_that_does_not_list_a_returned_node_is_refused(start_cluster):
+    cluster = start_cluster(2, MIRROR_SETTINGS, has_mirrors=True)
+    coordinator, (stale_node, returned_node) = cluster.coordinator, cluster.data_nodes
+    create_accounts(cluster)
+    remove_node(cluster, returned_node)
+    old_disk = copy_idle_disk(coordinator)
+    cluster.start()
+    wait_until(lambda: set(list_copy_counts(cluster)) == {2})
+    remove_node(cluster, stale_node)
+    cluster.execute(DEPOSIT)
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    start_nodes(cluster, cluster.nodes)
+    with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
+        cluster.execute(BALANCE)
+
+
+def test_empty_coordinator_beside_used_nodes_serves_nothing(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.coordinator.destroy()
+    shutil.rmtree(cluster.coordinator.data_directory)
+    start_nodes(cluster, cluster.nodes)
+    wait_until(lambda: "replaced by an empty one" in cluster.coordinator.read_log())
+    for statement in ("SELECT count(*) FROM pg_class", "CREATE TABLE notes (id int) USING heap"):
+        with pytest.raises(psycopg.OperationalError, match="replaced by an empty one"):
+            cluster.execute(statement)
