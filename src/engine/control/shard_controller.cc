@@ -293,9 +293,11 @@ void ShardController::forget_missing_votes(ShardId shard_id) {
 // reach them all. The commits that wait for its vote fail, because the leader epoch changes.
 bool ShardController::try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower) {
   const NodeIndex leader_node = shard.get_leader_node();
+  // The follower may still be evicted, if reads avoided its side first.
+  const NodeMonitor::Node& node = monitor_.get_node(follower.node_index);
   if (!monitor_.get_node(leader_node).connection.is_partition_suspected ||
-      monitor_.get_node(follower.node_index).connection.is_partition_suspected ||
-      !is_healthy(shard.id, follower)) {
+      node.connection.is_partition_suspected || node.connection.is_stopping ||
+      !has_reported(shard.id, follower) || is_damaged(shard.id, follower)) {
     return false;
   }
   editor_.change_leader(shard.id, follower.node_index);

@@ -439,6 +439,29 @@ TEST(ShardControllerTest, MissingVoteReplacesALeaderOnTheAvoidedSideOfAPartition
   EXPECT_EQ(cluster.layout.map.shards[0].replicas, std::vector{shard.replicas[1]});
 }
 
+TEST(ShardControllerTest, ShardsStayOnOneSideWhenTheAvoidedSideOfAPartitionChanges) {
+  ModelCluster cluster(4, 2);
+  const auto avoid_side = [&](NodeIndex parity) {
+    for (NodeIndex index = 0; index < 4; ++index) {
+      NodeConnection& connection = cluster.nodes[index].connection;
+      connection.is_partitioned = connection.is_partition_suspected = index % 2 == parity;
+    }
+  };
+  for (NodeIndex index = 0; index < 4; ++index)
+    cluster.options.nodes[index].zone = index % 2 == 0 ? "east" : "west";
+  cluster.controller->try_set_options(cluster.options);
+  cluster.run_for(60s);
+  avoid_side(1);
+  cluster.run_for(4s);
+  ASSERT_EQ(cluster.count_leaderships(1) + cluster.count_leaderships(3), 0);
+  // The western nodes stay evicted for 3 s more.
+  avoid_side(0);
+  for (const Shard& shard : cluster.layout.map.shards)
+    cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+  cluster.run_for(1500ms);
+  EXPECT_EQ(cluster.count_replicas(1) + cluster.count_replicas(3), 16);
+}
+
 TEST(ShardControllerTest, EvictedNodeTakesOverFromAStoppingOne) {
   ModelCluster cluster(4, 2);
   cluster.nodes[1].connection.flush_latency = 900ms;
