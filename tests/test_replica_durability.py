@@ -70,6 +70,28 @@ def test_full_node_rejoins_and_frees_the_files_of_a_dropped_table(start_cluster)
     wait_for_balance(cluster)
 
 
+@pytest.mark.parametrize("is_missing", [False, True], ids=["read_only", "missing"])
+def test_leader_that_cannot_create_files_is_replaced(start_cluster, is_missing):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=True)
+    directory = cluster.data_nodes[0].data_directory / "mpp_segments"
+    cluster.execute(CREATE_NOTES.format("notes"))
+    if is_missing:
+        directory.rename(directory.with_name("moved"))
+    else:
+        directory.chmod(0o500)
+    insertion = INSERT_NOTES.format("notes", 1, 20000)
+    with cluster.connect() as session:
+        wait_until(lambda: session.execute(insertion), ignored_errors=(psycopg.Error,))
+    if is_missing:
+        directory.with_name("moved").rename(directory)
+    else:
+        directory.chmod(0o700)
+    wait_until(lambda: 0 in list_shards(cluster, cluster.data_nodes[0]))
+    wait_for_balance(cluster)
+    destroy_disk(cluster.data_nodes[1])
+    assert cluster.execute(READ_NOTES.format("notes")) == [(20000, 200010000)]
+
+
 def test_damaged_file_of_the_leader_fails_the_commit(start_cluster):
     cluster = start_cluster(2, SETTINGS, has_mirrors=True)
     leader = cluster.data_nodes[0]

@@ -32,6 +32,8 @@ struct ListReplicasReply {
   std::vector<ReplicaStatus> replicas;
   // The free space in excess of mpp.reserved_disk_space.
   uint64_t free_disk_bytes = 0;
+  // The node cannot create segment files, for another reason than a lack of space.
+  bool is_unwritable = false;
 };
 
 // A complete replica of a shard, or of one that was split into it. It may be stale.

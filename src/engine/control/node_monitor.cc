@@ -1,5 +1,7 @@
 #include "engine/control/node_monitor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "engine/balance/median.h"
@@ -62,7 +64,8 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     Poll& poll = polls_[index];
-    if ((!node.connection.is_up || node.is_evicted) && minority_time_ != now)
+    if ((!node.connection.is_up || node.is_evicted || node.report.is_unwritable) &&
+        minority_time_ != now)
       node.repair_timer += elapsed_;
     // The fault that disconnected a node may have affected others too, so their earlier reports no
     // longer prove that they are up.
@@ -156,10 +159,14 @@ bool NodeMonitor::handle_reply(NodeIndex node_index, uint64_t request_id,
   poll.request_id = 0;
   if (const auto* report = std::get_if<ListReplicasReply>(&reply)) {
     Node& node = nodes_[node_index];
+    if (report->is_unwritable && !node.report.is_unwritable) {
+      environment_.log_event(
+          fmt::format("the data node with index {} cannot create segment files", node_index));
+    }
     node.report = *report;
     node.report_time = poll.request_time;
     node.report_map_version = poll.map_version;
-    if (!node.is_evicted) node.repair_timer = {};
+    if (!node.is_evicted && !report->is_unwritable) node.repair_timer = {};
   }
   return true;
 }

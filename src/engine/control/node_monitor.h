@@ -22,7 +22,8 @@ class NodeMonitor {
     ReplicaId report_map_version = 0;
     // When the node was first seen to be down.
     ControlTime down_time{};
-    // The duration of the current outage or eviction, less the time in which most nodes were down.
+    // The duration of the current outage, eviction or unwritable disk, less the time in which most
+    // nodes were down.
     ControlTime repair_timer{};
     // The node is slow or cannot reach a peer, so it gives up its leaderships and gets no replica.
     bool is_evicted = false;
@@ -33,7 +34,7 @@ class NodeMonitor {
 
     [[nodiscard]] bool is_cut_off() const { return is_evicted && connection.is_partitioned; }
     [[nodiscard]] bool is_leaving() const {
-      return connection.is_stopping || is_evicted || is_stalled;
+      return connection.is_stopping || is_evicted || is_stalled || report.is_unwritable;
     }
     [[nodiscard]] bool is_answering() const { return report_time.has_value(); }
     // Returns null if `report` has no replica of the shard.

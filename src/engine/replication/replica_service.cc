@@ -41,9 +41,11 @@ void ReplicaService::handle(const Requester& /*requester*/, AnnounceShardMap ann
 
 void ReplicaService::handle(const Requester& requester, ListReplicas /*request*/) {
   submit(source_threads_, requester, [this] {
-    const uint64_t free_bytes = std::filesystem::space(segment_directory_).available;
-    ListReplicasReply reply{.free_disk_bytes =
-                                free_bytes - std::min(free_bytes, reserved_disk_bytes_)};
+    ListReplicasReply reply{.is_unwritable = environment_.files.is_unwritable()};
+    if (!reply.is_unwritable) {
+      const uint64_t free_bytes = std::filesystem::space(segment_directory_).available;
+      reply.free_disk_bytes = free_bytes - std::min(free_bytes, reserved_disk_bytes_);
+    }
     const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
     const NodeStore::Lock lock = store_.acquire_lock();
     for (const auto& [replica, is_complete] : store_.list_replicas()) {

@@ -47,13 +47,29 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
                                                          std::string_view bytes) {
   check_free_space(bytes.size());
   absl::Cleanup remove_partial_file = [&] { remove_file(file_name); };
+  absl::Cleanup note_failure = [&] { has_write_failed_ = true; };
   write_and_sync(options_.directory / file_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
+  std::move(note_failure).Cancel();
   write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
   // From here on, a failure releases the file.
   std::shared_ptr<const Segment> segment = open_file(file_name, bytes.size());
   std::move(remove_partial_file).Cancel();
   hit_fault_point("segment_file_written");
   return segment;
+}
+
+bool SegmentFiles::is_unwritable() const {
+  std::error_code ignored;
+  if (!has_write_failed_ && std::filesystem::exists(options_.directory, ignored)) return false;
+  const std::filesystem::path path = options_.directory / "trial_write";
+  const absl::Cleanup remove_trial_file = [&] { std::filesystem::remove(path, ignored); };
+  try {
+    write_and_sync(path, O_WRONLY | O_CREAT, "0");
+    has_write_failed_ = false;
+    return false;
+  } catch (const Error& error) {
+    return error.get_info().sqlstate != sqlstate::kDiskFull;
+  }
 }
 
 std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_name,

@@ -53,6 +53,9 @@ class SegmentFiles {
   void remove_file(const std::string& file_name) const;
   // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
   void check_free_space(uint64_t byte_count) const;
+  // Returns whether the directory is missing, or create_file() has failed with an I/O error and a
+  // trial write still does. May wait for the disk.
+  [[nodiscard]] bool is_unwritable() const;
 
   // Returns the files in use in which a read or the scrubber has found damage.
   [[nodiscard]] std::vector<DamagedFile> list_damaged_files() const {
@@ -68,6 +71,7 @@ class SegmentFiles {
   mutable DamageReport damage_report_;
   Scrubber scrubber_;
   std::atomic<uint64_t> next_file_number_ = 0;
+  mutable std::atomic<bool> has_write_failed_ = false;
   // Until then, small writes rely on the last measurement of the free space.
   mutable std::atomic<std::chrono::steady_clock::time_point> ample_space_deadline_;
 };
