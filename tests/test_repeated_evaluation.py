@@ -330,17 +330,31 @@ def test_aggregates_of_a_stable_function_share_their_order(events):
     events.assert_same_result("SELECT are_aligned()")
 
 
-@pytest.mark.parametrize("other_table", ["", "JOIN events USING (id)"])
-def test_inlined_function_has_the_same_rows_in_each_call(events, other_table):
+@pytest.mark.parametrize(
+    "calls",
+    [
+        "list_ids({0}) a JOIN list_ids({0}) b ON a = b",
+        "list_ids({0}) a JOIN list_ids(event_key => {0}) b ON a = b JOIN events ON id = -a",
+        "list_ids({0}) a JOIN list_ids((SELECT {0})) b ON a = b",
+        "list_ids({0}) a WHERE a IN (SELECT list_ids({0}))",
+    ],
+)
+def test_inlined_function_has_the_same_rows_in_each_call(events, calls):
     events.execute(
-        """CREATE FUNCTION list_events(int) RETURNS SETOF events STABLE LANGUAGE sql AS
-           'SELECT * FROM events WHERE key = $1 LIMIT 5'"""
+        """CREATE FUNCTION list_ids(event_key bigint) RETURNS SETOF int STABLE LANGUAGE sql AS
+           'SELECT -id FROM events WHERE key = event_key LIMIT 5'"""
     )
-    for key in range(30):
-        events.assert_same_result(
-            f"SELECT count(*) FROM list_events({key}) a JOIN list_events({key}) b USING (id)"
-            f" {other_table}"
-        )
+    for key in range(20):
+        events.assert_same_result(f"SELECT count(*) FROM {calls.format(key)}")
+
+
+def test_function_without_arbitrary_rows_remains_inlined(events):
+    events.execute(
+        """CREATE FUNCTION count_events(int) RETURNS SETOF bigint STABLE LANGUAGE sql AS
+           'SELECT count(*) FROM events WHERE key = $1'"""
+    )
+    plan = events.mpp.execute("EXPLAIN SELECT * FROM count_events(1) a, count_events(1) b")
+    assert not [line for (line,) in plan if "Function Scan" in line or "Sort" in line]
 
 
 def test_stable_function_has_one_result_in_a_utility_statement(events):

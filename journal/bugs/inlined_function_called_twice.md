@@ -4,8 +4,11 @@
 - **Symptom:** The join of two calls of a SQL function with `LIMIT 5` had 0 or 5 rows. In the WHERE of COPY
   and the USING of ALTER TABLE, a function with `LIMIT 1` had several results for one argument.
 - **Cause:** Only a query that an executor's function call ran had a repeatable order.
-- **Fix:** COPY FROM and ALTER TABLE count as enclosing statements. If a statement calls a set-returning
-  function twice, the scans below its inlined LIMIT, DISTINCT ON, window or aggregate sort whole rows.
-  Not inlining it would have kept filters away from the indexes of heap tables.
+- **Fix:** COPY FROM and ALTER TABLE count as enclosing statements. A function is not inlined if its rows
+  of a distributed table are arbitrary, and the statement has another call that may have equal arguments.
+  The filters around such a call then do not reach its scans.
+- **Tried:** Sorting the whole rows of the inlined scans. The review found that this made counts read all
+  columns (`inlined_aggregate_reads_all_columns`), and that a call which is not inlined has another order
+  (`inlined_and_called_function_differ`).
 - **Test:** `test_inlined_function_has_the_same_rows_in_each_call` and
   `test_stable_function_has_one_result_in_a_utility_statement` in `tests/test_repeated_evaluation.py`.

@@ -81,7 +81,8 @@ void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
 bool needs_function_hook(Oid function_oid) {
   return (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
-         may_call_size_function(function_oid) || is_page_function(function_oid);
+         may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
+         is_page_function(function_oid);
 }
 
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
@@ -97,11 +98,12 @@ PlannedStmt* run_postgres_planner(PlannerCall call) {
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
   redirect_size_functions(as_node(query));
-  mark_repeated_functions(query);
   query = simplify_concurrent_refresh(query);
   push_down_target_list(query);
-  return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
-    return plan_distributed_query(call, run_postgres_planner);
+  return plan_with_repeated_functions(query, [&] {
+    return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
+      return plan_distributed_query(call, run_postgres_planner);
+    });
   });
 }
 

@@ -37,8 +37,6 @@ enum TableScanField {
   kReductionField,
   // A Boolean: the order of the rows cannot affect the result.
   kIsOrderUnusedField,
-  // A Boolean: is_in_repeated_function() holds.
-  kIsInRepeatedFunctionField,
 };
 
 template <typename T>

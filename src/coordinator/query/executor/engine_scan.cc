@@ -177,8 +177,7 @@ bool EngineScan::needs_repeatable_order() const {
            });
   }
   if (boolVal(list_nth(node_->custom_private, kIsOrderUnusedField))) return false;
-  return is_in_stable_function() || have_parameters_changed_ ||
-         boolVal(list_nth(node_->custom_private, kIsInRepeatedFunctionField));
+  return is_in_stable_function() || have_parameters_changed_;
 }
 
 BoundQuery EngineScan::bind_plan() {

@@ -1,20 +1,22 @@
 #pragma once
 
-// PostgreSQL inlines a stable SQL function in FROM. If a statement calls it twice, the two copies
-// must select the same rows. C-style code.
+// PostgreSQL inlines a stable SQL function in FROM, whose query then has no repeatable order. That
+// must not happen if the statement has another call that could get other rows. C-style code.
+
+#include <absl/functional/function_ref.h>
 
 #include "postgres/server.h"
 
 extern "C" {
-#include "nodes/pathnodes.h"
+#include "nodes/plannodes.h"
 }
 
 namespace mpp {
 
-// Marks the FROM items of `statement` whose function it calls more than once.
-void mark_repeated_functions(Query* statement);
+// Returns the result of `plan`, during which is_repeated_function() holds for those functions of
+// `statement`.
+PlannedStmt* plan_with_repeated_functions(Query* statement, absl::FunctionRef<PlannedStmt*()> plan);
 
-// Returns whether `root` plans a part of such a function that can show the order of its input.
-bool is_in_repeated_function(const PlannerInfo* root);
+bool is_repeated_function(Oid function_oid);
 
 }  // namespace mpp

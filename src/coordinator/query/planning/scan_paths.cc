@@ -12,7 +12,6 @@
 
 extern "C" {
 #include "access/sysattr.h"
-#include "catalog/pg_type_d.h"
 #include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/pathnode.h"
@@ -137,17 +136,10 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   }
   // PostgreSQL may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
-  const bool is_repeated = is_in_repeated_function(root);
-  if (is_repeated) {
-    // The copies may read different columns, but must sort by the same ones.
-    Var* whole_row =
-        makeVar(static_cast<int>(relation->relid), InvalidAttrNumber, RECORDOID, -1, InvalidOid, 0);
-    expressions = lappend(expressions, whole_row);
-  }
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
                                     make_reduction_fields(*entry, attribute_numbers),
-                                    makeBoolean(is_order_unused(root)), makeBoolean(is_repeated)});
+                                    makeBoolean(is_order_unused(root))});
   return &scan->scan.plan;
 }
 
@@ -218,7 +210,11 @@ PlannedStmt* plan_without_speculation(const Query* query, ParamListInfo paramete
   const absl::Cleanup restore_flag = [previous = std::exchange(are_failing_filters_local, true)] {
     are_failing_filters_local = previous;
   };
-  return call_postgres([&] { return standard_planner(copy_node(query), "", 0, parameters); });
+  return call_postgres([&] {
+    Query* copy = copy_node(query);
+    return plan_with_repeated_functions(copy,
+                                        [&] { return standard_planner(copy, "", 0, parameters); });
+  });
 }
 
 }  // namespace mpp
