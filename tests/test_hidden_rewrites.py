@@ -1,5 +1,7 @@
 """DDL that rewrites or converts a table keeps the transaction's snapshot, rows and constraints."""
 
+import itertools
+
 import psycopg
 import pytest
 
@@ -475,3 +477,25 @@ def test_older_snapshot_reads_a_heap_table_that_has_become_logged(connect):
     reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
     connection.execute("UPDATE b SET body = ''; CREATE UNLOGGED TABLE c (id int REFERENCES b)")
     assert reader.execute(f"SELECT body = {WIDE_VALUE} FROM b").fetchall() == [(True,)]
+
+
+def test_keys_between_unlogged_tables_are_added_in_any_order(connection):
+    for name, method in zip("abcd", ("mpp", "heap", "heap", "mpp"), strict=True):
+        connection.execute(f"CREATE UNLOGGED TABLE {name} (id serial PRIMARY KEY) USING {method}")
+    for keys in itertools.permutations(["ab", "ba", "bc", "cd"]):
+        with connection.transaction(force_rollback=True):
+            for child, parent in keys:
+                key = "FOREIGN KEY (id)" if child == "b" else "parent_id int"
+                connection.execute(f"ALTER TABLE {child} ADD {key} REFERENCES {parent}")
+            assert connection.execute("""
+                SELECT bool_and(relpersistence = 'p') FROM pg_class
+                WHERE oid IN ('b'::regclass, 'c'::regclass)""").fetchone() == (True,)
+
+
+def test_table_that_was_created_logged_cannot_reference_an_unlogged_one(connection):
+    connection.execute("""
+        CREATE TABLE b (id int PRIMARY KEY) USING heap;
+        CREATE TABLE a (id int REFERENCES b);
+        CREATE UNLOGGED TABLE c (id int PRIMARY KEY) USING heap""")
+    with pytest.raises(psycopg.errors.InvalidTableDefinition):
+        connection.execute("ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c")

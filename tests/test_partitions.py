@@ -106,3 +106,28 @@ def test_history_under_one_way_partitions(cluster, relays):
     history, violations = check_recording(path)
     assert violations == set()
     assert any("data0" in failure.message for failure in history.failures)
+
+
+@pytest.mark.parametrize("pushdown", ["on", "off"])
+@pytest.mark.parametrize("has_subpartitions", [False, True])
+def test_partition_with_several_referencing_tables_is_detached(oracle, pushdown, has_subpartitions):
+    subpartitions = """PARTITION BY HASH (id);
+        CREATE TABLE even PARTITION OF old_orders FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE odd PARTITION OF old_orders FOR VALUES WITH (MODULUS 2, REMAINDER 1)"""
+    oracle.execute(f"""
+        SET mpp.enable_query_pushdown = {pushdown};
+        CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE new_orders PARTITION OF orders FOR VALUES FROM (100) TO (200);
+        CREATE TABLE old_orders PARTITION OF orders FOR VALUES FROM (0) TO (100)
+            {subpartitions * has_subpartitions};
+        CREATE TABLE lines (id int REFERENCES orders);
+        CREATE TABLE payments (id int REFERENCES orders);
+        INSERT INTO orders SELECT generate_series(0, 199);
+        INSERT INTO lines SELECT generate_series(100, 199)""")
+    detachment = "ALTER TABLE orders DETACH PARTITION old_orders"
+    for table in ("lines", "payments"):
+        oracle.execute(f"BEGIN; INSERT INTO {table} VALUES (7)")
+        assert oracle.assert_same_error(detachment) == "23503"
+        oracle.execute("ROLLBACK")
+    oracle.execute(f"BEGIN; INSERT INTO payments VALUES (107); {detachment}; COMMIT")
+    oracle.assert_same_result("SELECT * FROM orders JOIN payments USING (id)")

@@ -8,4 +8,6 @@
 - **Tried:** Running `SET LOGGED` failed for a role that does not own the heap table, beside an open cursor or
   pending triggers, and in a cycle of foreign keys. It also made the table look empty to older snapshots.
   The table is now copied as by `VACUUM FULL`, at the commit if it is in use.
+- **Regression:** The review of the fix found logged_table_refuses_later_key: a table that had become logged
+  refused a later key to an unlogged one (42P16), so a restore lost it. That table now becomes logged first.
 - **Test:** `tests/test_hidden_rewrites.py`.

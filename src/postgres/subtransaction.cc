@@ -1,5 +1,8 @@
 #include "postgres/subtransaction.h"
 
+#include <optional>
+#include <utility>
+
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -11,16 +14,26 @@ extern "C" {
 namespace mpp {
 namespace {
 
+std::optional<std::pair<uint64, CommandId>> preserved_command;
+
+std::pair<uint64, CommandId> get_current_command() {
+  return {GetTopFullTransactionIdIfAny().value, GetCurrentCommandId(false)};
+}
+
 // C-style code. A commit starts a new command, which fails while a parallel plan of a writing
 // statement runs. Nothing can be written then, so a rollback that keeps the locks is equivalent.
 void release_subtransaction() {
-  if (!IsInParallelMode()) return ReleaseCurrentSubTransaction();
+  const bool keeps_command = preserved_command == get_current_command() &&
+                             GetCurrentTransactionIdIfAny() == InvalidTransactionId;
+  if (!IsInParallelMode() && !keeps_command) return ReleaseCurrentSubTransaction();
   CurrentResourceOwner = CurTransactionResourceOwner;
   LockReassignCurrentOwner(nullptr, 0);
   RollbackAndReleaseCurrentSubTransaction();
 }
 
 }  // namespace
+
+void preserve_current_command() { preserved_command = get_current_command(); }
 
 void run_in_subtransaction(absl::FunctionRef<void()> function) {
   MemoryContext caller_context = CurrentMemoryContext;

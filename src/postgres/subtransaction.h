@@ -9,4 +9,9 @@ namespace mpp {
 // resources belong to the subtransaction unless it switches to another resource owner.
 void run_in_subtransaction(absl::FunctionRef<void()> function);
 
+// Keeps run_in_subtransaction() from starting a new command, which would make the catalog changes
+// of the current one visible. Precondition: the transaction has an id, and the rest of the command
+// runs only read-only queries.
+void preserve_current_command();
+
 }  // namespace mpp

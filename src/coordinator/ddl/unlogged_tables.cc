@@ -17,7 +17,6 @@ extern "C" {
 #include "catalog/pg_sequence.h"
 #include "commands/cluster.h"
 #include "commands/sequence.h"
-#include "commands/tablecmds.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "storage/lmgr.h"
@@ -31,13 +30,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The relation may have been dropped.
-bool is_unlogged(Oid relation_oid) {
-  return call_postgres([&] {
-    return get_rel_relkind(relation_oid) != '\0' &&
-           get_rel_persistence(relation_oid) == RELPERSISTENCE_UNLOGGED;
-  });
-}
+constexpr std::string_view kObjectInUse = "55006";
 
 // C-style code. Returns InvalidOid if no column owns the sequence.
 Oid find_owning_table(Oid sequence_oid) {
@@ -111,7 +104,6 @@ bool collect_unlogged_tables(Oid table_oid, std::set<Oid>& table_oids) {
 // and keeps the row versions of a heap table that older snapshots see.
 void rewrite_as_logged(Oid table_oid) {
   Relation table = table_open(table_oid, NoLock);
-  CheckTableNotInUse(table, "SET LOGGED");
   const FormData_pg_class entry = *table->rd_rel;
   // Autovacuum must not remove the values of the dead versions that are copied.
   if (entry.reltoastrelid != InvalidOid) LockRelationOid(entry.reltoastrelid, AccessExclusiveLock);
@@ -134,34 +126,41 @@ void rewrite_as_logged(Oid table_oid) {
   CommandCounterIncrement();
 }
 
-void convert_referenced_tables(Oid constraint_oid, bool may_postpone) {
+// Returns false if a table is in use.
+bool try_convert_referenced_tables(Oid constraint_oid) {
   const auto* key = find_foreign_key(constraint_oid);
-  if (key == nullptr || !may_be_distributed(key->conrelid, false) ||
-      may_be_distributed(key->confrelid, false)) {
-    return;
-  }
-  std::set<Oid> table_oids;
-  if (collect_unlogged_tables(key->confrelid, table_oids) && may_postpone) {
-    postponed_constraint_oids.insert(constraint_oid);
-    return;
-  }
-  for (const Oid table_oid : table_oids) {
-    call_postgres([&] {
-      ereport(NOTICE,
-              errmsg("table \"%s\" becomes logged, because a distributed table depends on its rows",
-                     get_rel_name(table_oid)),
-              errdetail("A crash empties an unlogged heap table, but not a distributed one."));
-      // The expressions of an index may run queries.
-      PushActiveSnapshot(GetTransactionSnapshot());
-      rewrite_as_logged(table_oid);
-      PopActiveSnapshot();
-    });
-    make_sequences_logged(table_oid);
-  }
-  if (!table_oids.empty()) check_publications();
+  return key == nullptr || !may_be_distributed(key->conrelid, false) ||
+         may_be_distributed(key->confrelid, false) || try_make_table_logged(key->confrelid);
 }
 
 }  // namespace
+
+bool is_unlogged(Oid relation_oid) {
+  return call_postgres([&] {
+    return get_rel_relkind(relation_oid) != '\0' &&
+           get_rel_persistence(relation_oid) == RELPERSISTENCE_UNLOGGED;
+  });
+}
+
+bool try_make_table_logged(Oid table_oid) {
+  std::set<Oid> table_oids;
+  if (collect_unlogged_tables(table_oid, table_oids)) return false;
+  for (const Oid member_oid : table_oids) {
+    call_postgres([&] {
+      ereport(NOTICE,
+              errmsg("table \"%s\" becomes logged, because a distributed table depends on its rows",
+                     get_rel_name(member_oid)),
+              errdetail("A crash empties an unlogged heap table, but not a distributed one."));
+      // The expressions of an index may run queries.
+      PushActiveSnapshot(GetTransactionSnapshot());
+      rewrite_as_logged(member_oid);
+      PopActiveSnapshot();
+    });
+    make_sequences_logged(member_oid);
+  }
+  if (!table_oids.empty()) check_publications();
+  return true;
+}
 
 void make_owned_sequences_logged(Oid relation_oid) {
   if (!is_unlogged(relation_oid)) return;
@@ -180,12 +179,18 @@ void reset_owned_sequence_logs(Oid table_oid) {
 }
 
 void make_referenced_table_logged(Oid constraint_oid) {
-  convert_referenced_tables(constraint_oid, true);
+  if (!try_convert_referenced_tables(constraint_oid))
+    postponed_constraint_oids.insert(constraint_oid);
 }
 
 void convert_postponed_tables() {
-  for (const Oid constraint_oid : std::exchange(postponed_constraint_oids, {}))
-    convert_referenced_tables(constraint_oid, false);
+  for (const Oid constraint_oid : std::exchange(postponed_constraint_oids, {})) {
+    if (try_convert_referenced_tables(constraint_oid)) continue;
+    throw_error(
+        kObjectInUse,
+        "the table that constraint \"{}\" references cannot become logged, because it is in use",
+        NameStr(find_foreign_key(constraint_oid)->conname));
+  }
 }
 
 void discard_postponed_tables() { postponed_constraint_oids.clear(); }

@@ -10,6 +10,13 @@
 
 namespace mpp {
 
+// The relation need not exist.
+bool is_unlogged(Oid relation_oid);
+
+// Makes the table logged, and the tables that it references. Returns false, and changes none, if
+// one has an open cursor or queued trigger events.
+bool try_make_table_logged(Oid table_oid);
+
 // `relation_oid` is a table or a sequence that a statement has created or altered. Makes the
 // sequences logged that belong to an unlogged distributed table.
 void make_owned_sequences_logged(Oid relation_oid);

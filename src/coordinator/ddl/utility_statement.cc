@@ -10,14 +10,17 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
+#include "coordinator/ddl/later_foreign_keys.h"
 #include "coordinator/ddl/subscriptions.h"
 #include "coordinator/ddl/unlogged_tables.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/tableam.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_inherits_d.h"
 #include "commands/dbcommands.h"
 #include "commands/defrem.h"
 #include "commands/extension.h"
@@ -41,6 +44,13 @@ std::set<Oid> emptied_table_oids;
 DdlStatement* get_current_statement() {
   if (running_statements.empty() || !running_statements.back()) return nullptr;
   return &*running_statements.back();
+}
+
+// The changes that `function` makes do not count as those of the running statement.
+void run_outside_statement(absl::FunctionRef<void()> function) {
+  running_statements.emplace_back();
+  const absl::Cleanup end_statement = [] { running_statements.pop_back(); };
+  function();
 }
 
 bool can_change_tables(const Node* statement) {
@@ -131,6 +141,7 @@ void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
     }
   }
   force_type_rewrites(statement);
+  run_outside_statement([&] { prepare_later_foreign_keys(*statement); });
 }
 
 // A new key needs a rewrite. Upgrading PostgreSQL's ShareLock for it could deadlock with the
@@ -271,12 +282,7 @@ void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
 }
 
 void finish_ddl_transaction() {
-  call_cpp([] {
-    // The changes do not belong to the procedure that may be committing.
-    running_statements.emplace_back();
-    const absl::Cleanup end_statement = [] { running_statements.pop_back(); };
-    convert_postponed_tables();
-  });
+  call_cpp([] { run_outside_statement(convert_postponed_tables); });
 }
 
 void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number) {
@@ -285,6 +291,9 @@ void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, 
   }
   if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0)
     call_cpp([&] { prepare_transient_table(object_oid); });
+  // DETACH PARTITION has deleted the partition's row in pg_inherits, but still needs to see it for
+  // the query of each foreign key.
+  if (access == OAT_POST_ALTER && class_oid == InheritsRelationId) preserve_current_command();
   DdlStatement* statement = get_current_statement();
   if (statement == nullptr) return;
   if (access == OAT_POST_CREATE || access == OAT_POST_ALTER)
