@@ -59,6 +59,22 @@ def test_update_waits_for_a_standby_that_starts_late(hosts):
     start.result()
 
 
+def test_update_waits_for_data_nodes_that_start_late(hosts):
+    stop_previous_release(hosts)
+    hosts.run("start", hosts.standby)
+    start = run_in_background(hosts.run, "start", hosts.coordinator, "--timeout=200")
+    # The command's own first statement has failed by the time that two of these have.
+    for _ in range(2):
+        session = wait_until(hosts.connect, ignored_errors=(psycopg.OperationalError,))
+        with session, pytest.raises(psycopg.OperationalError, match="confirm"):
+            session.execute("CREATE SCHEMA early")
+    for node in hosts.data_nodes:
+        hosts.run("start", node)
+    start.result()
+    query = "SELECT installed_version = default_version FROM pg_available_extensions"
+    assert hosts.execute(f"{query} WHERE name = 'pg_mpp'") == [(True,)]
+
+
 def test_update_leaves_the_users_grants_to_pg_dump(hosts):
     hosts.execute(
         """CREATE ROLE analyst; CREATE ROLE auditor; DROP EXTENSION pg_mpp;
@@ -127,3 +143,19 @@ def test_upgrade_moves_sequence_back(hosts):
     hosts.start()
     for table, next_id in next_values.items():
         assert hosts.execute(f"INSERT INTO {table} DEFAULT VALUES RETURNING id") == [(next_id,)]
+
+
+def test_start_names_a_coordinator_that_was_replaced_before_the_update(hosts):
+    replaced = hosts.coordinator
+    replaced.kill()
+    hosts.promote()
+    stop_previous_release(hosts)
+    with spawn_mppctl("start", *hosts.get_layout(replaced), "--timeout=200") as start:
+        # Without data nodes, the command is waiting for the disk check by the time that this fails.
+        session = wait_until(
+            lambda: hosts.connect(replaced), ignored_errors=(psycopg.OperationalError,)
+        )
+        with session, pytest.raises(psycopg.OperationalError, match="confirm"):
+            session.execute("CREATE SCHEMA early")
+        hosts.run("start", hosts.coordinator, "--timeout=10", check=False)
+        assert "replaced by its promoted standby" in start.communicate()[1]

@@ -470,12 +470,18 @@ void confirm_coordinator_disk(const ClusterConfig& config, const std::vector<Ser
 void wait_for_disk_check(const ClusterConfig& config, const Server& server,
                          Clock::time_point deadline) {
   if (!server.get_node().is_coordinator() || !config.has_standby()) return;
-  Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
-  const auto is_checked = [&] {
-    const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
-    return status && status->history_state != mpp::HistoryState::kUnconfirmed;
-  };
-  wait_until(is_checked, deadline);
+  try {
+    Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+    const auto is_checked = [&] {
+      const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+      return status && status->history_state != mpp::HistoryState::kUnconfirmed;
+    };
+    wait_until(is_checked, deadline);
+  } catch (const std::runtime_error&) {
+    // The server stops itself when the data nodes have seen its successor.
+    if (has_file(server, mpp::kSupersededFileName)) throw_error("{}", describe_superseded(server));
+    throw;
+  }
 }
 
 void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,
