@@ -1,11 +1,12 @@
 """A backup leaves the cluster as it is, and mppctl works with any valid path and --set."""
 
 import shutil
+import tempfile
 
 import pytest
 
 from harness import Cluster, run_mppctl, wait_until
-from harness.commands import edit_manifest, get_mppctl_error
+from harness.commands import edit_manifest, get_mppctl_error, spawn_mppctl
 from harness.node import Node
 
 
@@ -54,6 +55,35 @@ def test_repeated_restore_creates_empty_cluster(start_cluster, restored, tmp_pat
         shutil.rmtree(node.data_directory)
         node.data_directory.mkdir()
         assert f'node "{node.name}" is missing or empty' in get_mppctl_error(*command)
+
+
+def test_in_place_tablespace_is_restored(start_cluster, restored, tmp_path):
+    cluster = start_cluster(1)
+    session = cluster.connect()
+    session.execute("SET allow_in_place_tablespaces = on")
+    session.execute("CREATE TABLESPACE fast LOCATION ''")
+    session.execute("CREATE TABLE notes USING heap TABLESPACE fast AS SELECT 7 AS id")
+    run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+    layout = ("--dir", restored.directory, "--port", restored.port)
+    run_mppctl("restore", "--from", tmp_path / "backup", *layout)
+    assert restored.execute("TABLE notes") == [(7,)]
+
+
+def test_resumed_backup_waits_for_the_backend_of_a_killed_one(start_cluster):
+    cluster = start_cluster(1)
+    node = cluster.data_nodes[0]
+    cluster.execute("CREATE TABLE ledger AS SELECT hashint4(generate_series(1, 300000))")
+    with tempfile.TemporaryDirectory() as name:
+        command = ("backup", "--dir", cluster.directory, "--to", name, "--on-nodes")
+        node.arm_fault("backup_after_segment", "pause")
+        with spawn_mppctl(*command):
+            node.wait_for_fault("backup_after_segment")
+        with spawn_mppctl(*command) as resumed:
+            query = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+            wait_until(lambda: cluster.execute(query, node))
+            node.disarm_all_faults()
+            assert resumed.wait() == 0
+        run_mppctl("verify-backup", "--from", name)
 
 
 def test_standby_in_a_path_with_a_colon(restored):

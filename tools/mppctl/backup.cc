@@ -115,6 +115,17 @@ bool try_link_equal_file(const fs::path& path, const mpp::FileSummary& summary,
 
 // Writes one data node's part, on this machine or on the node's.
 struct PartWriter {
+  // The backend of a killed backup may still be writing the records of its older snapshot to
+  // `directory`. Ends that backend, and waits for its exit.
+  void lock_part_directory() {
+    const std::vector<std::string> key = {std::to_string(mpp::kFileRetentionLockKey), directory};
+    connection->fetch_bytes(
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_locks WHERE locktype = 'advisory' "
+        "AND (classid, objid, objsubid) = ($1::oid, hashtext($2)::oid, 2)",
+        key);
+    connection->fetch_bytes("SELECT pg_advisory_lock($1::integer, hashtext($2))", key);
+  }
+
   // Precondition: `connection` has the snapshot of the backup.
   mpp::PartFileSizes begin_part() {
     if (is_on_node) {
@@ -299,6 +310,7 @@ class Backup {
     run_in_parallel(parts_.size(), [&](size_t index) {
       Connection& node =
           parts_[index].connection.emplace(connect_to_node(config_, *parts_[index].node));
+      if (parts_[index].is_on_node) parts_[index].lock_part_directory();
       node.fetch_value(
           fmt::format("SELECT pg_advisory_lock_shared({})", mpp::kFileRetentionLockKey));
       node.execute_statement(

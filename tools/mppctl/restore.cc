@@ -17,6 +17,8 @@
 namespace mppctl {
 namespace {
 
+constexpr char kInPlaceTablespaceSetting[] = "allow_in_place_tablespaces";
+
 // Returns `path` relative to the backup's subdirectory `node_name`, or nullopt if it is elsewhere.
 std::optional<fs::path> get_path_in_node(const std::string& path, const std::string& node_name) {
   if (!path.starts_with(node_name + "/")) return std::nullopt;
@@ -241,6 +243,13 @@ size_t restore_files(Options options, const fs::path& directory) {
   }
   if (options.config_path.empty()) {
     for (const auto& [name, value] : manifest.settings) add_setting(config.settings, name, value);
+  }
+  // PostgreSQL's recovery of a backup panics at such a directory without the setting.
+  if (std::ranges::any_of(manifest.directories, [](const std::string& path) {
+        return path.starts_with(fmt::format("{}/pg_tblspc/", kBackupCoordinatorName));
+      })) {
+    config.settings[kInPlaceTablespaceSetting] = "on";
+    config.option_setting_names.insert(kInPlaceTablespaceSetting);
   }
   std::vector<Server> servers = select_servers(config, directory, {});
   for (const Server& server : servers) server.check_ports();
