@@ -150,6 +150,30 @@ def test_damaged_small_segment_without_a_mirror_affects_no_table(start_cluster, 
         assert cluster.execute(TOTALS) == totals
 
 
+@pytest.mark.parametrize(
+    "tables", [["records"], ["record_copies"], RECORD_TABLES], ids=["first", "second", "both"]
+)
+@pytest.mark.parametrize("is_index", [False, True], ids=["toast_page", "zeroed_index"])
+def test_damaged_page_without_records_fails_no_write(start_cluster, is_index, tables):
+    """The start finds a wrong checksum, but only a write finds the page of zeros."""
+    cluster = start_cluster(1)
+    node = cluster.data_nodes[0]
+    cluster.execute("CREATE TABLE shipments AS SELECT 0 AS amount")
+    query = f"""SELECT pg_relation_filepath({"indexrelid" if is_index else "indrelid"})
+        FROM pg_index JOIN pg_class ON indrelid = reltoastrelid
+        WHERE oid = 'mpp_internal.{{}}'::regclass"""
+    paths = [cluster.fetch_value(query.format(table), node) for table in tables]
+    cluster.stop()
+    for path in paths:
+        overwrite_bytes(node.data_directory / path, 0, (b"\0" if is_index else b"U") * PAGE_BYTES)
+    cluster.start()
+    cluster.execute("INSERT INTO shipments SELECT hashint4(generate_series(1, 14000))")
+    for table in tables:
+        assert f"mpp_internal.{table} is corrupt" in node.read_log()
+    cluster.restart()
+    assert cluster.fetch_value("SELECT count(*) FROM shipments") == 14001
+
+
 @pytest.mark.parametrize("damage", ["older", "truncated", "missing"])
 def test_record_file_without_the_latest_changes_is_replaced(start_cluster, damage):
     cluster = start_cluster(1)

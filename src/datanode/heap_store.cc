@@ -23,16 +23,20 @@ namespace {
 constexpr std::string_view kDamageErrorCodes[] = {sqlstate::kDataCorrupted, "XX002", "58P01",
                                                   sqlstate::kIoError};
 
-// Returns the generation of the table's records, or nullopt if it is damaged.
-std::optional<uint64_t> verify_table(RecordTable& table) {
+// Throws `error` unless it shows damage.
+void report_damage(const RecordTable& table, const Error& error) {
+  if (std::ranges::count(kDamageErrorCodes, error.get_info().sqlstate) == 0) throw error;
+  write_log(fmt::format("table {} is corrupt: {}", table.get_qualified_name(), error.what()));
+}
+
+// Runs `function` in a transaction. Returns false if that fails for damage to `table`.
+bool try_use_table(const RecordTable& table, absl::FunctionRef<void()> function) {
   try {
-    uint64_t generation = 0;
-    run_in_transaction([&] { generation = table.verify_records().generation; });
-    return generation;
+    run_in_transaction(function);
+    return true;
   } catch (const Error& error) {
-    if (std::ranges::count(kDamageErrorCodes, error.get_info().sqlstate) == 0) throw;
-    write_log(fmt::format("table {} is corrupt: {}", table.get_qualified_name(), error.what()));
-    return std::nullopt;
+    report_damage(table, error);
+    return false;
   }
 }
 
@@ -61,31 +65,34 @@ class HeapStore final : public DurableStore {
   }
 
   void load_records(const std::function<void(uint64_t, std::string_view)>& visit) override {
-    const std::array generations = {verify_table(tables_[0]), verify_table(tables_[1])};
+    generation_ = verify_tables();
     flush();
-    const size_t newest_index = generations[1] > generations[0] ? 1 : 0;
-    for (size_t index = 0; index < tables_.size(); ++index) {
-      if (!generations[index] || generations[index] < generations[newest_index])
-        outdated_tables_.push_back(&tables_[index]);
-    }
-    if (generations[newest_index].value_or(0) == 0 && !outdated_tables_.empty())
+    if (generation_ == 0 && std::ranges::count(states_, TableState::kOutdated) > 0)
       write_log("no intact table has records, so this node presents an empty disk");
-    if (!generations[newest_index]) return;
-    source_table_ = &tables_[newest_index];
-    run_in_transaction([&] { source_table_->visit_records(visit); });
+    if (const auto index = find_current_table())
+      run_in_transaction([&] { tables_[*index].visit_records(visit); });
   }
 
   void apply_changes(std::span<const RecordChange> changes) override {
     if (changes.empty()) return;
-    if (!outdated_tables_.empty()) {
-      run_in_transaction([&] {
-        for (RecordTable* table : std::exchange(outdated_tables_, {}))
-          table->replace_records(source_table_);
-      });
+    // Each table may fail once.
+    for (size_t failure_count = 0;; ++failure_count) {
+      repair_tables();
+      size_t index = 0;
+      try {
+        run_in_transaction([&] {
+          for (; index < tables_.size(); ++index) tables_[index].apply_changes(changes);
+        });
+        break;
+      } catch (const Error& error) {
+        if (index == tables_.size() || failure_count == tables_.size()) throw;
+        report_damage(tables_[index], error);
+        // The engine has acted on the records of `generation_`, so it cannot continue with others.
+        if (verify_tables() != generation_ || !find_current_table()) throw;
+        states_[index] = std::max(states_[index], TableState::kUnwritable);
+      }
     }
-    run_in_transaction([&] {
-      for (RecordTable& table : tables_) table.apply_changes(changes);
-    });
+    ++generation_;
   }
 
   void flush() override {
@@ -103,12 +110,55 @@ class HeapStore final : public DurableStore {
   }
 
  private:
+  enum class TableState : uint8_t {
+    kIntact,
+    // It has the current records, but a page without any is damaged.
+    kUnwritable,
+    // Its records are damaged, or older than those of the other table.
+    kOutdated,
+  };
+
+  // Sets `states_`, and returns the generation of the newest intact records, or 0.
+  uint64_t verify_tables() {
+    std::array<std::optional<uint64_t>, 2> generations;
+    for (size_t index = 0; index < tables_.size(); ++index) {
+      RecordTable& table = tables_[index];
+      uint64_t generation = 0;
+      if (!try_use_table(table, [&] { generation = table.verify_records().generation; })) continue;
+      generations[index] = generation;
+      states_[index] = try_use_table(table, [&] { table.verify_toast_pages(); })
+                           ? TableState::kIntact
+                           : TableState::kUnwritable;
+    }
+    const uint64_t newest_generation = std::ranges::max(generations).value_or(0);
+    for (size_t index = 0; index < tables_.size(); ++index) {
+      if (generations[index] != newest_generation) states_[index] = TableState::kOutdated;
+    }
+    return newest_generation;
+  }
+
+  [[nodiscard]] std::optional<size_t> find_current_table() const {
+    const size_t index = std::ranges::min_element(states_) - states_.begin();
+    return states_[index] == TableState::kOutdated ? std::nullopt : std::optional(index);
+  }
+
+  void repair_tables() {
+    if (std::ranges::max(states_) == TableState::kIntact) return;
+    const std::optional<size_t> current_index = find_current_table();
+    const size_t source = current_index.value_or(0);
+    const size_t other = 1 - source;
+    run_in_transaction([&] {
+      tables_[other].replace_records(current_index ? &tables_[source] : nullptr);
+      if (states_[source] != TableState::kIntact) tables_[source].replace_records(&tables_[other]);
+    });
+    states_.fill(TableState::kIntact);
+  }
+
   // Backups read the first.
   std::array<RecordTable, 2> tables_ = {RecordTable("records"), RecordTable("record_copies")};
-  // The table from which the records were loaded; null if both are damaged.
-  RecordTable* source_table_ = nullptr;
-  // The first change replaces their records by those of `source_table_`.
-  std::vector<RecordTable*> outdated_tables_;
+  std::array<TableState, 2> states_{};
+  // See RecordDigest.
+  uint64_t generation_ = 0;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 extern "C" {
 #include "access/heapam.h"
+#include "access/relation.h"
 #include "access/table.h"
 #include "access/tableam.h"
 #include "access/xact.h"
@@ -15,6 +16,7 @@ extern "C" {
 #include "commands/comment.h"
 #include "executor/spi.h"
 #include "nodes/makefuncs.h"
+#include "storage/bufmgr.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "varatt.h"
@@ -83,6 +85,23 @@ RecordDigest RecordTable::verify_records() {
     }
   });
   return digest_;
+}
+
+void RecordTable::verify_toast_pages() const {
+  use_table([](Relation table) {
+    call_postgres([table] {
+      Relation toast_table = table_open(table->rd_rel->reltoastrelid, AccessShareLock);
+      List* relation_oids = lappend_oid(RelationGetIndexList(toast_table), toast_table->rd_id);
+      table_close(toast_table, NoLock);
+      for (int index = 0; index < list_length(relation_oids); ++index) {
+        Relation relation = relation_open(list_nth_oid(relation_oids, index), AccessShareLock);
+        const BlockNumber block_count = RelationGetNumberOfBlocks(relation);
+        for (BlockNumber block = 0; block < block_count; ++block)
+          ReleaseBuffer(ReadBuffer(relation, block));
+        relation_close(relation, NoLock);
+      }
+    });
+  });
 }
 
 void RecordTable::visit_records(VisitRecord visit) {

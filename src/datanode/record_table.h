@@ -35,6 +35,8 @@ class RecordTable {
 
   // Returns the digest. Throws Error(kDataCorrupted) unless the records match it.
   RecordDigest verify_records();
+  // Reads the pages that verify_records() may skip, because they have no live rows.
+  void verify_toast_pages() const;
   // Omits the digest record.
   void visit_records(VisitRecord visit);
   // Precondition: verify_records() has succeeded, or replace_records() has been called.
