@@ -228,3 +228,23 @@ def test_standby_is_attached_without_alter_system(start_cluster):
     cluster = start_cluster(1, {"allow_alter_system": "off"})
     cluster.add_standby()
     assert cluster.fetch_value("SELECT state FROM mpp.standby") == "attached"
+
+
+def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
+    old_disk = hosts.standby.copy_disk()
+    oldest_file = "SELECT min(name) FROM pg_ls_waldir()"
+    ((needed_file,),) = hosts.execute("SELECT pg_walfile_name(pg_current_wal_lsn())")
+
+    def remove_wal():
+        hosts.execute("INSERT INTO notes VALUES (1); SELECT pg_switch_wal()")
+        hosts.execute("CHECKPOINT")
+        return hosts.execute(oldest_file)[0][0] > needed_file
+
+    wait_until(remove_wal)
+    expected_rows = hosts.execute("TABLE notes")
+    hosts.standby.restore_disk(old_disk)
+
+    # On a busy machine, the check of one start can time out.
+    wait_until(lambda: "synchronous standby" in hosts.run("start", hosts.standby).stdout)
+    hosts.wait_for_attachment()
+    assert hosts.execute("TABLE notes", hosts.standby) == expected_rows

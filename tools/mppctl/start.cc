@@ -17,6 +17,7 @@
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
 #include "mppctl/standby.h"
+#include "mppctl/standby_wal.h"
 #include "mppctl/upgrade.h"
 
 namespace mppctl {
@@ -292,7 +293,11 @@ void start_cluster(const Options& options) {
   if (options.is_forced) confirm_coordinator_disk(config, servers);
   run_in_parallel(servers.size(),
                   [&](size_t index) { install_extension(servers[index], config, context); });
-  if (standby) create_standby(config, *standby, context, options.is_forced);
+  if (standby) {
+    create_standby(config, *standby, context, options.is_forced);
+  } else if (const std::optional<Server> outdated = find_standby_with_wal_gap(config, servers)) {
+    create_standby(config, *outdated, context, false);
+  }
   if (finish_upgrade(config, directory, options, context))
     context.deadline = Clock::now() + options.get_timeout();
   // The remaining steps only wait, and must not delay a stop.
