@@ -210,6 +210,46 @@ def test_old_disk_wins_no_detachment(hosts, history):
     assert hosts.execute(NOTES) == [(1,)]
 
 
+def test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        stale_node, current_node = hosts.data_nodes
+        with hosts.coordinator.pause():
+            stale_node.kill()
+        old_standby_disk, old_disk = hosts.standby.copy_disk(), hosts.coordinator.copy_disk()
+        hosts.execute("INSERT INTO notes VALUES (1)")
+        current_node.kill()
+        hosts.coordinator.restore_disk(old_disk)
+        start_with_disk(hosts, hosts.standby, old_standby_disk)
+        start_with_disk(hosts, stale_node)
+        start_with_disk(hosts, hosts.coordinator)
+        answered = "SELECT 1 FROM mpp.nodes WHERE state = 'up' OR last_error ~ 'waits for most'"
+        wait_until(lambda: hosts.execute(answered), ignored_errors=(psycopg.Error,))
+        with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+            hosts.execute(NOTES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first node breaks the tie")
+def test_old_disk_wins_no_tied_election(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        stale_node, current_node = hosts.data_nodes
+        with stale_node.pause():
+            wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+            ((position,),) = hosts.execute("SELECT pg_current_wal_flush_lsn()")
+            is_replayed = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
+            wait_until(lambda: hosts.execute(is_replayed, hosts.standby))
+            old_disk = hosts.standby.copy_disk()
+            hosts.execute("INSERT INTO notes VALUES (1)")
+            hosts.coordinator.kill()
+            current_node.kill()
+        hosts.standby.restore_disk(old_disk)
+        hosts.run("start", hosts.standby)
+        assert hosts.run("promote", hosts.standby, check=False).returncode != 0
+
+
 def test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys(hosts):
     old = hosts.coordinator
     old_disk = old.copy_disk()

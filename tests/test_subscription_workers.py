@@ -119,7 +119,8 @@ def test_older_two_phase_subscription_gets_no_distributed_table(cluster):
     cluster.execute("CREATE TABLE first_notes PARTITION OF notes FOR VALUES IN (1)")
     # The files of the dropped table stay until the next checkpoint.
     cluster.execute("CHECKPOINT")
-    create_subscription(cluster, "two_phase = true")
+    # On one server, the slot of an initial copy would wait for DDL that waits for the copy's lock.
+    create_subscription(cluster, "two_phase = true, copy_data = false")
     publisher.execute("CREATE TABLE events (id int)")
     cluster.execute("CREATE TABLE events (id int)")
     for statement in (

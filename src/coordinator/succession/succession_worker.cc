@@ -225,13 +225,11 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     PartnerStatus status = succession_.get_status();
     const SuccessionRole role = status.state.role;
-    // The voters have checked the winner's disk. A standby's positions may come from the WAL of an
-    // old disk, however, so its dispatcher still asks half of the nodes.
+    // An election does not confirm a disk by itself: its voters may be older than the nodes that
+    // know a commit, and a standby's positions may come from the WAL of an old disk.
     if (role != previous_role &&
         (previous_role == SuccessionRole::kPrimary || previous_role == SuccessionRole::kStandby)) {
-      const bool is_final = previous_role == SuccessionRole::kPrimary ||
-                            observation.command == OperatorCommand::kForceAlone;
-      is_final ? confirm_history() : note_standby_agreement();
+      observation.command == OperatorCommand::kForceAlone ? confirm_history() : note_won_election();
     }
     status.wal_position = wal_position;
     if (role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
@@ -330,7 +328,6 @@ class SuccessionWorker final : SuccessionEnvironment {
       return false;
     }
     const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
-    if (standby_position && is_attached) note_standby_agreement();
     streaming_token_ = standby_position ? standby_token_ : 0;
     has_compared_wal_ |= standby_position.has_value();
     monitor_.take_sample(standby_position.value_or(0));

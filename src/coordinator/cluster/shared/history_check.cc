@@ -15,7 +15,7 @@ namespace {
 
 struct HistoryCheck {
   std::atomic<HistoryState> state = HistoryState::kUnconfirmed;
-  std::atomic<bool> has_standby_agreed = false;
+  std::atomic<bool> has_won_election = false;
   // Null-terminated, and constant once the state is kOutdated.
   std::array<char, 320> rejection{};
 };
@@ -54,9 +54,9 @@ void revoke_history_confirmation() {
   check->state.compare_exchange_strong(expected, HistoryState::kUnconfirmed);
 }
 
-void note_standby_agreement() { check->has_standby_agreed = true; }
+void note_won_election() { check->has_won_election = true; }
 
-bool has_standby_agreed() { return check->has_standby_agreed; }
+bool has_won_election() { return check->has_won_election; }
 
 void reject_history(std::string_view reason) {
   if (check->state == HistoryState::kOutdated) return;

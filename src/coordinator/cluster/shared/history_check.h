@@ -18,10 +18,10 @@ HistoryState get_history_state();
 void confirm_history();
 // Undoes the confirmation of a new coordinator, which needed no data node.
 void revoke_history_confirmation();
-// Whether this server has all WAL of its attached standby. That standby may have been detached
-// since the disk was copied, so half of the data nodes must still answer.
-void note_standby_agreement();
-bool has_standby_agreed();
+// Whether this server has won an election since its start. Half of the data nodes can decide that,
+// so half of them then suffice to confirm its disk.
+void note_won_election();
+bool has_won_election();
 // For the dispatcher's network thread.
 void reject_history(std::string_view reason);
 std::string_view get_history_rejection();
