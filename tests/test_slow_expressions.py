@@ -80,19 +80,22 @@ def test_paused_evaluator_hang(cluster):
     assert connection.execute(query).fetchone() == (100,)
 
 
+# RE2's automaton has too many states for this pattern on a random text of its two letters.
+SLOW_PATTERN = "a[ab]{250}[ab]{250}[ab]{250}[ab]{200}c"
+RANDOM_LETTERS = """(SELECT translate(string_agg(md5(n::text), ''), '0123456789abcdef',
+                                     'aaaaaaaabbbbbbbb') FROM generate_series(1, 10000) n)"""
+
+
 @pytest.mark.parametrize(
-    "condition",
-    ["translate(body, alphabet, '') = ''", "body ~ 'a[ab]{250}[ab]{250}[ab]{250}[ab]{200}c'"],
+    ("condition", "copy_count"),
+    [("translate(body, alphabet, '') = ''", 10), (f"body ~ '{SLOW_PATTERN}'", 100)],
     ids=["translate", "regular_expression"],
 )
-def test_uninterruptible_call_blocks_queries(cluster, condition):
-    cluster.execute("""
+def test_uninterruptible_call_blocks_queries(cluster, condition, copy_count):
+    cluster.execute(f"""
         CREATE TABLE items AS SELECT 1 AS id;
-        CREATE TABLE documents AS
-            SELECT repeat(translate(string_agg(md5(n::text), ''), '0123456789abcdef',
-                                    'aaaaaaaabbbbbbbb'), 100) AS body,
-                   repeat('c', 100000) AS alphabet
-            FROM generate_series(1, 10000) n""")
+        CREATE TABLE documents AS SELECT repeat({RANDOM_LETTERS}, {copy_count}) AS body,
+            repeat('c', 1000000) AS alphabet""")
     connection = cluster.connect(options="-c statement_timeout=2s")
     for _ in range(4):
         with contextlib.suppress(psycopg.errors.QueryCanceled):
@@ -101,6 +104,37 @@ def test_uninterruptible_call_blocks_queries(cluster, condition):
     assert connection.execute(
         "SELECT jsonb_build_object('id', id) ? 'id' FROM items"
     ).fetchall() == [(True,)]
+
+
+def test_long_search_on_the_coordinator_can_be_cancelled(cluster):
+    cluster.execute(f"CREATE TABLE documents AS SELECT {RANDOM_LETTERS} AS body")
+    connection = cluster.connect(options="-c statement_timeout=2s")
+    future = run_in_background(
+        connection.execute, f"SELECT repeat(max(body), 75) ~ '{SLOW_PATTERN}' FROM documents"
+    )
+    wait_until(future.done)
+    assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+
+
+def test_results_of_a_long_search_on_the_coordinator(cluster):
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE documents AS SELECT repeat('äB€ab😀 ', 40000) AS body")
+    # The unused alternative makes the search count as long.
+    for call in [
+        "{0} ~ 'äb|{1}'",
+        "{0} ~* 'Äb|{1}'",
+        "regexp_count({0}, '€a|{1}')",
+        "regexp_substr({0}, 'b😀 ä|{1}')",
+        "md5(regexp_replace({0}, 'b*|{1}', '<\\&>', 'gi'))",
+        "md5(regexp_replace({0}, '(€)(x?)(a)(?:{1})?', '\\3\\2\\1', 'g'))",
+        "md5(regexp_replace({0}, '(B)(.)y{{0,250}}z{{0,250}}', '\\2\\1', 'g'))",
+    ]:
+        actual, expected = (
+            call.format(text, "x{250}y{250}z{250}")
+            for text in ["max(body)", "repeat('äB€ab😀 ', 40000)"]
+        )
+        query = f"SELECT {actual} IS NOT DISTINCT FROM {expected} FROM documents"
+        assert connection.execute(query).fetchone() == (True,), call
 
 
 def test_translate_of_a_long_text(oracle):

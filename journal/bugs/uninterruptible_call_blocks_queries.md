@@ -6,5 +6,7 @@
   hundreds of positions occupied an executor thread until it ended.
 - **Cause:** PostgreSQL's `translate()` has no interrupt check, and RE2 has no way to suspend a search.
 - **Fix:** `translate()` runs on one part of the text at a time. A search that may be long gives up its
-  slot in the executor pool. If it is cancelled, it still uses a processor until it ends.
-- **Test:** `test_uninterruptible_call_blocks_queries` in `tests/test_slow_expressions.py`.
+  slot in the executor pool. If it is cancelled, it still uses a processor until it ends. A session
+  has no other thread, and ignored its timeout meanwhile (`coordinator_regex_ignores_cancel`), so it uses
+  PostgreSQL's matcher for such a search.
+- **Test:** `test_uninterruptible_call_blocks_queries` and `test_long_search_on_the_coordinator_can_be_cancelled` in `tests/test_slow_expressions.py`.

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "execution/expression/kernel.h"
+#include "execution/expression/regex_search.h"
 #include "execution/expression/regex_translation.h"
 #include "execution/expression/utf8.h"
 #include "execution/long_computation.h"
@@ -16,6 +17,11 @@ using enum ValueClass;
 using Text = std::string_view;
 // The whole match and \1 to \9. A group that took no part has null data.
 using Submatches = std::array<Text, 10>;
+
+// RE2 takes about a second for this many steps if its automaton has too many states.
+constexpr size_t kMaxSessionStepCount = size_t{1} << 28;
+
+constinit thread_local RegexSearcher interruptible_searcher = nullptr;
 
 struct Flags {
   bool ignores_case = false;
@@ -71,6 +77,12 @@ class Matcher {
   void visit_matches(Text text, bool is_global, Visitor visit) {
     if (text.empty()) text = "";
     const RE2& regex = choose_regex(text);
+    if (interruptible_searcher != nullptr &&
+        get_max_step_count(ascii_regex_, text.size()) > kMaxSessionStepCount) {
+      return interruptible_searcher(
+          {pattern_, ignores_case_, text, is_global, std::span(submatches_).first(submatch_count_)},
+          [&] { visit(submatches_); });
+    }
     const UninterruptibleScope scope(get_max_step_count(regex, text.size()));
     for (size_t offset = 0; offset <= text.size();) {
       count_steps(get_max_step_count(regex, text.size() - offset));
@@ -239,6 +251,8 @@ Kernel make_replacement_kernel(const Expression& call, const SessionSettings& /*
 }
 
 }  // namespace
+
+void set_interruptible_searcher(RegexSearcher searcher) { interruptible_searcher = searcher; }
 
 void register_regex_kernels(KernelRegistry& registry) {
   registry.add_factory({"textregexeq", "regexp_like_no_flags"}, {kString, kString},

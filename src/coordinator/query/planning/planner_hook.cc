@@ -9,6 +9,7 @@
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/query/shared_broadcast_history.h"
+#include "postgres/postgres_regex.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -110,6 +111,7 @@ void initialize_queries() {
   initialize_session_memory();
   initialize_broadcast_history();
   set_interrupt_handler(check_for_interrupts);
+  set_interruptible_searcher(search_in_postgres);
   RegisterCustomScanMethods(&kQueryScanMethods);
   RegisterCustomScanMethods(&kTableScanMethods);
 }
