@@ -95,6 +95,27 @@ def test_statement_that_waits_for_an_exchange_reads_one_of_its_tables(
         assert result.result().rowcount == 2
 
 
+@pytest.mark.parametrize("access_method", ["mpp", "heap"])
+def test_parameter_locks_only_its_partition(connect, access_method):
+    loader, analyst = connect(), connect()
+    loader.execute(
+        f"""SET default_table_access_method = {access_method};
+            {SUBPARTITIONS};
+            INSERT INTO sales SELECT 1, 1 + n % 2 FROM generate_series(1, 2000) n;
+            CREATE TABLE archive (LIKE sales) USING mpp"""
+    )
+    analyst.execute("SET lock_timeout = '1s'")
+    with loader.transaction():
+        loader.execute("TRUNCATE february")
+        for statement in [
+            "SELECT * FROM sales WHERE month = %s",
+            "SELECT ARRAY(SELECT month) FROM (SELECT * FROM sales WHERE month = %s LIMIT 5000) s",
+            "INSERT INTO archive SELECT * FROM sales WHERE month = %s",
+            "DELETE FROM sales WHERE month = %s",
+        ]:
+            assert analyst.execute(statement, [1], prepare=False).rowcount == 1000, statement
+
+
 @pytest.mark.parametrize(
     "query",
     [

@@ -25,6 +25,7 @@
 #include "coordinator/load/insert_select.h"
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
+#include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/planner_hook.h"
@@ -100,9 +101,11 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
   redirect_size_functions(as_node(query));
   query = simplify_concurrent_refresh(query);
   push_down_target_list(query);
-  return plan_with_repeated_functions(query, [&] {
-    return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
-      return plan_distributed_query(call, run_postgres_planner);
+  return plan_for_parameters(parameters, [&] {
+    return plan_with_repeated_functions(query, [&] {
+      return plan_modification(
+          {query, query_text, cursor_options, parameters},
+          [](PlannerCall call) { return plan_distributed_query(call, run_postgres_planner); });
     });
   });
 }

@@ -223,10 +223,12 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
           [&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
     });
   }
-  // The analysis must cover every execution, so it prunes by immutable values only.
+  // The analysis must cover every execution, so it prunes by immutable values only. They include
+  // the parameters of a custom plan.
   Node* filter = copy_restrictions(scope.query, index);
-  List* restrictions =
-      is_analyzing() ? folder_.simplify_predicate(filter) : folder_.fold_predicate(filter);
+  List* restrictions = is_analyzing()
+                           ? folder_.simplify_predicate(substitute_planned_parameters(filter))
+                           : folder_.fold_predicate(filter);
   List* member_oids = list_planned([&] { return list_matching_partitions(parent, restrictions); });
   if (has_distributed_table(member_oids)) return member_oids;
   // One scan remains in any case, because it defines the columns.

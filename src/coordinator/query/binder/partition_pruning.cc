@@ -4,6 +4,7 @@ extern "C" {
 #include "access/table.h"
 #include "catalog/partition.h"
 #include "nodes/pathnodes.h"
+#include "optimizer/optimizer.h"
 #include "partitioning/partdesc.h"
 #include "partitioning/partprune.h"
 #include "utils/partcache.h"
@@ -11,6 +12,8 @@ extern "C" {
 
 namespace mpp {
 namespace {
+
+ParamListInfo planned_parameters = nullptr;
 
 // C-style code. Gives the PostgreSQL planner's pruning the part of a RelOptInfo that it reads.
 Bitmapset* prune_partitions(Relation table, PartitionDesc partitions, List* restrictions) {
@@ -65,6 +68,29 @@ List* append_partitions(List* oids, Relation table, List* restrictions) {
 
 List* list_matching_partitions(Relation table, List* restrictions) {
   return call_postgres([&] { return append_partitions(NIL, table, restrictions); });
+}
+
+PlannedStmt* plan_for_parameters(ParamListInfo parameters, absl::FunctionRef<PlannedStmt*()> plan) {
+  if (parameters == planned_parameters) return plan();
+  ParamListInfo enclosing_parameters = std::exchange(planned_parameters, parameters);
+  PlannedStmt* volatile statement = nullptr;
+  PG_TRY();
+  {
+    statement = plan();
+  }
+  PG_FINALLY();
+  {
+    planned_parameters = enclosing_parameters;
+  }
+  PG_END_TRY();
+  return statement;
+}
+
+Node* substitute_planned_parameters(Node* filter) {
+  if (planned_parameters == nullptr) return filter;
+  PlannerGlobal global{.type = T_PlannerGlobal, .boundParams = planned_parameters};
+  PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
+  return call_postgres([&] { return eval_const_expressions(&root, filter); });
 }
 
 }  // namespace mpp

@@ -3,6 +3,8 @@
 #include "coordinator/query/postgres_tree.h"
 
 extern "C" {
+#include "nodes/params.h"
+#include "nodes/plannodes.h"
 #include "utils/rel.h"
 }
 
@@ -12,5 +14,12 @@ namespace mpp {
 // the conjuncts `restrictions` hold, and locks them. Their Vars are of range table entry 1. Throws
 // PostgresError.
 List* list_matching_partitions(Relation table, List* restrictions);
+
+// Returns the result of `plan`, which plans a statement for the values of `parameters`, or for any
+// values if that is null. C-style code.
+PlannedStmt* plan_for_parameters(ParamListInfo parameters, absl::FunctionRef<PlannedStmt*()> plan);
+
+// Returns `filter` with the values for which the statement is being planned. Throws PostgresError.
+Node* substitute_planned_parameters(Node* filter);
 
 }  // namespace mpp

@@ -32,7 +32,7 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
   const OpenRelation relation(entry.relid);
   if (is_distributed_table(relation.get())) return true;
   if (!entry.inh || !relation->rd_rel->relhassubclass) return false;
-  // One partition usually decides, and the query may not need to lock the others.
+  // One partition usually decides.
   if (relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
     const PartitionDescData& partitions =
         *call_postgres([&] { return RelationGetPartitionDesc(relation.get(), true); });
@@ -41,10 +41,15 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
       return true;
     }
   }
+  // The query may not need to lock all members. If one becomes distributed meanwhile, it gets a
+  // table scan.
   List* member_oids =
-      call_postgres([&] { return find_all_inheritors(entry.relid, entry.rellockmode, nullptr); });
+      call_postgres([&] { return find_all_inheritors(entry.relid, NoLock, nullptr); });
   foreach_oid(member_oid, member_oids) {
-    if (is_distributed_table(OpenRelation(member_oid).get())) return true;
+    if (may_be_distributed(member_oid, false) &&
+        call_postgres([&] { return get_rel_relkind(member_oid); }) != RELKIND_PARTITIONED_TABLE) {
+      return true;
+    }
   }
   return false;
 }
