@@ -8,8 +8,10 @@ a file there kept its locks for 30 s, and then failed with 08006.
 **Cause.** The node still sent heartbeats, so it stayed connected for six times `mpp.peer_timeout`. Only
 a vote and a new request check the leader epoch; a running plan does not.
 
-**Fix.** A node whose flush has lasted for `mpp.peer_timeout` is disconnected as soon as the map omits it.
-That ends every request and query that waits for it. A read on that node is then repeated as after any
-loss of a node, even if it needed no disk.
+**Fix.** A session that waits for the nodes checks the leaders of its written shards in each new map, and
+fails with 40001 if one has changed. It could not have committed.
+
+The first fix disconnected the node as soon as the map omitted it. The review showed that a stall of 9 s then
+failed the cursors that cannot be repeated, although they needed no disk (`reads_fail_in_short_disk_hang`).
 
 **Test.** `tests/test_hanging_disks.py`.

@@ -34,7 +34,9 @@ constexpr int kFlushTimeoutFactor = 6;
 }  // namespace
 
 Resolver::Resolver(NodeSupervisor& supervisor, std::chrono::milliseconds peer_timeout)
-    : supervisor_(supervisor), peer_timeout_(peer_timeout), nodes_(kMaxNodeCount) {}
+    : supervisor_(supervisor),
+      flush_timeout_(kFlushTimeoutFactor * peer_timeout),
+      nodes_(kMaxNodeCount) {}
 
 std::chrono::milliseconds Resolver::run_due_work(std::span<const NodeMessage> messages) {
   const auto now = std::chrono::steady_clock::now();
@@ -44,7 +46,6 @@ std::chrono::milliseconds Resolver::run_due_work(std::span<const NodeMessage> me
     const bool is_bulk = now - get_shared_state().last_bulk_request_time.load() < kBulkPeriod;
     round_interval_ = is_bulk ? kBulkRoundInterval : kRoundInterval;
     next_round_time_ = now + round_interval_;
-    listed_nodes_ = list_nodes_with_replicas();
     advance_oldest_unsettled_gxid();
     call_postgres([] { StartTransactionCommand(); });
     // The dispatcher must not wait for a session, such as one that rewrites this catalog.
@@ -68,11 +69,15 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
   if (!is_new_connection && node.request_id != 0) {
     node.unanswered_time += round_interval_;
     raise_atomic(get_node_status(node_index).flush_latency, node.unanswered_time);
-    return disconnect_if_stalled({node_index, generation});
+    if (node.unanswered_time > flush_timeout_) {
+      supervisor_.disconnect(
+          {node_index, generation},
+          fmt::format("its engine did not flush its disk within {} ms", flush_timeout_.count()));
+    }
+    return;
   }
   if (is_new_connection) get_node_status(node_index).flush_latency = std::chrono::milliseconds();
   node.unanswered_time = {};
-  node.was_listed = listed_nodes_.contains(node_index);
   node.request_time = std::chrono::steady_clock::now();
   node.request_id = supervisor_.allocate_request_id();
   node.request_generation = generation;
@@ -82,17 +87,6 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
     request.superuser_password = node.superuser_password = superuser_password_;
   }
   supervisor_.send({node_index, generation}, {node.request_id, std::move(request)});
-}
-
-// Once other replicas have taken over, the statements that still wait for the node can only fail or
-// start again. A node that is still receiving its first copies delays no statement.
-void Resolver::disconnect_if_stalled(NodeRoute route) {
-  const Node& node = nodes_[route.node_index];
-  const bool is_replaced = node.was_listed && !listed_nodes_.contains(route.node_index);
-  const std::chrono::milliseconds timeout = (is_replaced ? 1 : kFlushTimeoutFactor) * peer_timeout_;
-  if (node.unanswered_time <= timeout) return;
-  supervisor_.disconnect(
-      route, fmt::format("its engine did not flush its disk within {} ms", timeout.count()));
 }
 
 void Resolver::handle_message(const NodeMessage& message) {

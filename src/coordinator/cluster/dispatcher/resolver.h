@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <set>
 #include <vector>
 
 #include "coordinator/cluster/dispatcher/node_supervisor.h"
@@ -27,8 +26,6 @@ class Resolver {
     // How long that request has been unanswered. It is the sum of the round intervals rather than a
     // difference of clock times, so that a pause of the dispatcher does not count against the node.
     std::chrono::milliseconds unanswered_time{};
-    // Whether the map listed a replica on the node when that request was sent.
-    bool was_listed = false;
     // The node refuses late writes and votes of the transactions below this id.
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
@@ -37,20 +34,17 @@ class Resolver {
   };
 
   void synchronize_node(NodeIndex node_index, bool is_round_due);
-  void disconnect_if_stalled(NodeRoute route);
   void handle_message(const NodeMessage& message);
   void settle_transactions(NodeIndex node_index, std::span<const UndecidedTransaction> undecided);
   void advance_oldest_unsettled_gxid();
 
   NodeSupervisor& supervisor_;
-  const std::chrono::milliseconds peer_timeout_;
+  const std::chrono::milliseconds flush_timeout_;
   SnapshotPublisher publisher_;
   LiveSnapshots live_snapshots_;
   // Absent until it has been read.
   std::optional<std::string> superuser_password_;
   std::vector<Node> nodes_;
-  // The nodes on which the map listed replicas at the start of the round.
-  std::set<NodeIndex> listed_nodes_;
   std::chrono::milliseconds round_interval_{};
   std::chrono::steady_clock::time_point next_round_time_;
 };

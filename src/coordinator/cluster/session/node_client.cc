@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "coordinator/cluster/session/dispatcher_link.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
@@ -282,6 +283,8 @@ const std::vector<OperatorStatistics>& QueryRegistration::get_statistics() const
 StreamManager& get_session_streams() { return *get_session().streams; }
 
 void wait_for_messages(std::chrono::milliseconds timeout) {
+  // A leader whose disk hangs is replaced, but stays connected and never finishes its work.
+  check_written_leaders_in_new_map();
   get_session().link.receive_messages(timeout);
 }
 

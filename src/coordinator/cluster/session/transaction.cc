@@ -38,6 +38,8 @@ struct TransactionState {
   TransactionContext context;
   LoggedGxid logged_gxid;
   WrittenShards written_shards;
+  // See check_written_leaders_in_new_map().
+  ReplicaId checked_map_version = 0;
   // The leaders of those shards and, once the votes are requested, their followers.
   std::vector<NodeIndex> participants;
   SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
@@ -249,6 +251,14 @@ std::optional<ReplicaLocation> find_written_leader(ShardId shard_id) {
 }
 
 void check_written_leaders(const ShardMap& map) { check_leader_epochs(state.written_shards, map); }
+
+void check_written_leaders_in_new_map() {
+  if (state.written_shards.empty()) return;
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  if (map->version == state.checked_map_version) return;
+  check_written_leaders(*map);
+  state.checked_map_version = map->version;
+}
 
 ShardRoute lock_shard_leader(ShardId shard_id) {
   const std::optional<ReplicaLocation> leader = find_written_leader(shard_id);

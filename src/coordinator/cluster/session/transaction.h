@@ -22,6 +22,8 @@ namespace mpp {
 std::optional<ReplicaLocation> find_written_leader(ShardId shard_id);
 // Makes the same check for all written shards, against a map that was read after those writes.
 void check_written_leaders(const ShardMap& map);
+// The same for the current map, unless an earlier call has checked that.
+void check_written_leaders_in_new_map();
 
 // Called before each use of a distributed table that is not temporary. SERIALIZABLE is refused from
 // then on; a temporary table has no concurrent writers, so every isolation level holds for it.
