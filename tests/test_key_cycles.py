@@ -109,3 +109,75 @@ def test_random_assignments(connection, min_row_count):
                 connection.execute(statement)
             details = [f"Key (id)=({key}) already exists." for key in blocked_ids]
             assert error.value.diag.message_detail in details
+
+
+def create_invoices(session, table, has_user_trigger=False):
+    trigger = """
+        CREATE FUNCTION move_invoices() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN UPDATE invoices SET id = new.id WHERE id = old.id; RETURN NULL; END';
+        CREATE TRIGGER move_invoices AFTER UPDATE ON t FOR EACH ROW
+            EXECUTE FUNCTION move_invoices()"""
+    key = (
+        "ALTER TABLE invoices ADD FOREIGN KEY (id) REFERENCES t ON UPDATE CASCADE ON DELETE CASCADE"
+    )
+    session.execute(f"""{table}; {ROWS};
+        CREATE TABLE invoices AS SELECT id, note FROM t;
+        {trigger if has_user_trigger else key}""")
+
+
+MATCHING_INVOICES = "SELECT count(*) FROM t JOIN invoices USING (id, note)"
+
+
+@pytest.mark.parametrize(
+    ("table", "has_user_trigger"),
+    [(PLAIN, False), (PLAIN, True), (REPLICATED, False), (PARTITIONED, False)],
+    ids=["hash", "trigger", "copy", "range"],
+)
+def test_referencing_rows_follow_a_chain_of_keys(connection, table, has_user_trigger):
+    create_invoices(connection, table, has_user_trigger)
+    for statement in (
+        "UPDATE t SET id = id - 1",
+        "UPDATE t SET part = 0, id = id + 2 WHERE id > 100",
+        "UPDATE t SET id = id * 2 FROM generate_series(1, 800) n WHERE n / 2 = id",
+        """MERGE INTO t USING invoices i ON i.note = t.note
+            WHEN MATCHED AND t.id < 50 THEN DO NOTHING
+            WHEN MATCHED THEN UPDATE SET id = i.id + 2""",
+    ):
+        connection.execute(statement)
+        assert connection.execute(MATCHING_INVOICES).fetchone() == (300,), statement
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute("UPDATE t SET id = 6 - id WHERE id IN (2, 4)")
+
+
+def test_merge_deletes_a_row_before_its_key_is_taken(connection):
+    create_invoices(connection, PLAIN)
+    connection.execute("""
+        MERGE INTO t USING t s ON s.id = t.id
+        WHEN MATCHED AND t.id % 2 = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET id = t.id - 1""")
+    assert connection.execute(MATCHING_INVOICES).fetchone() == (150,)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE t SET id = shift_key(id)",
+        """MERGE INTO t USING t s ON s.id = t.id
+            WHEN MATCHED AND t.id % 2 = 1 THEN DELETE
+            WHEN MATCHED THEN UPDATE SET id = shift_key(t.id)""",
+    ],
+    ids=["update", "merge"],
+)
+def test_key_is_not_taken_before_it_is_freed(connection, statement):
+    # A volatile function keeps the rows in the lock order, which here is that of their keys.
+    create_invoices(connection, REPLICATED)
+    connection.execute("""
+        CREATE FUNCTION shift_key(int) RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN RETURN $1 + 1; END'""")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute(statement)
+
+
+def test_key_update_needs_no_temporary_file(connection):
+    connection.execute(f"{PLAIN}; INSERT INTO t SELECT generate_series(1, 400000); ANALYZE t")
+    connection.execute("SET temp_file_limit = '64kB'")
+    assert connection.execute("UPDATE t SET id = -id").rowcount == 400000

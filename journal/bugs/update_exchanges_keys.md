@@ -12,4 +12,6 @@
   physical order, because the shards have another order.
 - **Regression:** The review of this fix found false_key_cycle: a key was identified by the XOR of the hashes of
   its value and of its index's OID, so values near two such OIDs formed cycles. It now has a 128-bit hash of both.
+  It also found key_update_needs_temporary_files: a spill that exceeds `temp_file_limit` failed the statement.
+  The search for cycles now ends there.
 - **Test:** `tests/test_key_cycles.py`.

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -24,6 +25,8 @@ constexpr size_t kMaxStoreBytes = size_t{16} << 20;
 constexpr size_t kMaxPassKeyCount = 1'750'000;
 // Bounds the memory of the search. A cycle that needs a further dependency is not found.
 constexpr size_t kMaxDependencyCount = size_t{1} << 22;
+
+constexpr std::string_view kInsufficientResourcesClass = "53";
 
 enum StoredColumn { kHashColumn, kRowNumberColumn, kFirstKeyColumn };
 
@@ -66,8 +69,11 @@ void compute_hashes(uint32_t key_id, std::span<const Vector> key_columns,
   }
 }
 
-// Returns the index of an edge on a cycle. `edges` is sorted.
-std::optional<size_t> find_cycle(const std::vector<std::pair<int64_t, int64_t>>& edges) {
+// Passes each vertex after those to which its edges lead, unless they form a cycle. Returns the
+// index of an edge on a cycle. `edges` is sorted.
+std::optional<size_t> visit_vertices(const std::vector<std::pair<int64_t, int64_t>>& edges,
+                                     absl::FunctionRef<void(int64_t)> visit) {
+  std::optional<size_t> cycle_index;
   roaring::Roaring64Map visited_vertices;
   roaring::Roaring64Map path_vertices;
   // For each vertex of the search's path, the edge that it follows next.
@@ -85,14 +91,15 @@ std::optional<size_t> find_cycle(const std::vector<std::pair<int64_t, int64_t>>&
       if (index == edges.size() || edges[index].first != vertex) {
         path_vertices.remove(static_cast<uint64_t>(vertex));
         path.pop_back();
+        visit(vertex);
       } else if (path_vertices.contains(static_cast<uint64_t>(edges[index].second))) {
-        return index;
+        cycle_index = index;
       } else {
         enter_vertex(edges[index].second);
       }
     }
   }
-  return std::nullopt;
+  return cycle_index;
 }
 
 }  // namespace
@@ -102,6 +109,7 @@ KeyChanges::KeyChanges() : store_(kMaxStoreBytes) {}
 void KeyChanges::add_versions(const std::shared_ptr<const TableDescriptor>& table, VersionKind kind,
                               std::span<const ColumnNumber> column_numbers, const Batch& values,
                               std::span<const int64_t> row_numbers) {
+  if (spill_error_) return;
   for (const UniqueKey& key : table->schema.unique_keys) {
     const auto is_missing = [&](ColumnNumber number) {
       return std::ranges::count(column_numbers, number) == 0;
@@ -129,7 +137,13 @@ void KeyChanges::add_versions(const std::shared_ptr<const TableDescriptor>& tabl
         rows.push_back(row);
     }
     if (rows.empty()) continue;
-    store_.add_batch(select_rows(batch, rows));
+    try {
+      store_.add_batch(select_rows(batch, rows));
+    } catch (const Error& error) {
+      if (!error.get_info().sqlstate.starts_with(kInsufficientResourcesClass)) throw;
+      spill_error_.emplace(error.get_info());
+      return;
+    }
     batches_.push_back({table, key.key_id, kind});
     if (kind == VersionKind::kOld) old_key_count_ += rows.size();
   }
@@ -146,7 +160,7 @@ void KeyChanges::visit_keys(VersionKind kind, Visit visit) const {
   }
 }
 
-std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies() const {
+std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies(bool has_only_wrong_order) const {
   std::vector<Dependency> dependencies;
   const size_t pass_count = old_key_count_ / kMaxPassKeyCount + 1;
   for (size_t pass = 0; pass < pass_count && dependencies.size() < kMaxDependencyCount; ++pass) {
@@ -162,7 +176,8 @@ std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies() const {
       const Int128 hash = read_hash(batch, row);
       const auto holder = is_in_pass(hash) ? old_holders.find(hash) : old_holders.end();
       const int64_t row_number = read_row_number(batch, row);
-      if (holder != old_holders.end() && holder->second != row_number &&
+      if (holder != old_holders.end() &&
+          (has_only_wrong_order ? holder->second > row_number : holder->second != row_number) &&
           dependencies.size() < kMaxDependencyCount)
         dependencies.emplace_back(row_number, holder->second);
     });
@@ -192,8 +207,21 @@ void KeyChanges::report_dependency(Dependency dependency) const {
 void KeyChanges::refuse_cycle() const {
   if (old_key_count_ < 2) return;
   const std::vector<Dependency> dependencies = list_dependencies();
-  if (const std::optional<size_t> index = find_cycle(dependencies))
+  if (const std::optional<size_t> index = visit_vertices(dependencies, [](int64_t) {}))
     report_dependency(dependencies[*index]);
+}
+
+void KeyChanges::refuse_wrong_order() const {
+  if (spill_error_) throw Error(spill_error_->get_info());
+  const std::vector<Dependency> dependencies = list_dependencies(true);
+  if (!dependencies.empty()) report_dependency(dependencies.front());
+}
+
+RowRanks KeyChanges::rank_rows() const {
+  RowRanks ranks;
+  visit_vertices(list_dependencies(),
+                 [&](int64_t row_number) { ranks.emplace(row_number, std::ssize(ranks) + 1); });
+  return ranks;
 }
 
 }  // namespace mpp

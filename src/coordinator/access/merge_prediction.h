@@ -16,19 +16,27 @@ namespace mpp {
 // ahead in the mode of that action, or not at all.
 class MergePredictor {
  public:
-  // Both functions throw PostgresError.
+  // The public functions throw PostgresError.
   MergePredictor(ModifyTableState* node, ResultRelInfo* table);
 
   // Returns CMD_UPDATE, CMD_DELETE or CMD_NOTHING, or nullopt if a condition must not be evaluated
   // twice. Calls `load_target_row` only if the action depends on a condition.
   std::optional<CmdType> predict_action(
       TupleTableSlot* source_row, absl::FunctionRef<void(TupleTableSlot*)> load_target_row) const;
+  // Returns the row's new version, its old one if it is deleted, and null if it stays unchanged or
+  // an expression must not be evaluated twice. The result is valid until the next call.
+  TupleTableSlot* predict_version(TupleTableSlot* source_row,
+                                  absl::FunctionRef<void(TupleTableSlot*)> load_target_row) const;
 
  private:
+  // C-style code. Returns null if no action applies.
+  MergeActionState* find_action(TupleTableSlot* source_row) const;
+
   ExprContext* context_;
   ResultRelInfo* table_;
   bool has_conditions_ = false;
   bool are_conditions_repeatable_ = true;
+  bool are_assignments_repeatable_ = true;
 };
 
 }  // namespace mpp

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <span>
 
 #include "coordinator/catalog/table_descriptor.h"
@@ -96,7 +97,10 @@ class ReadAhead {
   // Sorts the current batch together with the rest of the source.
   void sort_source() {
     for (int64 sequence = 0; !tuples_.empty(); read_batch()) {
-      call_cpp([&] { sort_keys_ = prefetcher_->compute_sort_keys(); });
+      call_cpp([&] {
+        prefetcher_->inspect_unsorted_rows(std::bind_front(&ReadAhead::get_row, this));
+        sort_keys_ = prefetcher_->compute_sort_keys();
+      });
       for (size_t index = 0; index < tuples_.size(); ++index) {
         sorter_.add_row(sort_keys_[index], sequence++, tuples_[index]);
       }
@@ -104,6 +108,23 @@ class ReadAhead {
     sorter_.sort_rows();
     sorted_row_slot_ = make_slot(&TTSOpsMinimalTuple);
     is_exhausted_ = false;
+    call_cpp([&] { ranks_ = prefetcher_->rank_rows(); });
+    if (!ranks_.empty()) sort_by_rank();
+  }
+
+  void sort_by_rank() {
+    RowSorter ranked_rows(source_->state);
+    for (int64 position = 0;
+         const std::optional<int64_t> sequence = sorter_.fetch_row(sorted_row_slot_); ++position) {
+      const auto rank = ranks_.find(*sequence);
+      MinimalTuple row = ExecCopySlotMinimalTuple(sorted_row_slot_);
+      ranked_rows.add_row({.value = rank != ranks_.end() ? rank->second : INT64_MAX}, position,
+                          row);
+      pfree(row);
+    }
+    ranked_rows.sort_rows();
+    sorter_ = ranked_rows;
+    ranks_ = {};
   }
 
   TupleTableSlot* read_row() {
@@ -116,16 +137,18 @@ class ReadAhead {
     return output_slot_;
   }
 
+  // Throws PostgresError.
+  TupleTableSlot* get_row(size_t row_index) {
+    return call_postgres([&] { return store_row(row_index); });
+  }
+
   void fill_batch() {
     read_batch();
     if (std::exchange(needs_sort_, false) && (tuples_.size() > 1 || !is_exhausted_)) {
       sort_source();
       read_batch();
     }
-    call_cpp([&] {
-      prefetcher_->finish_batch(
-          [&](size_t row_index) { return call_postgres([&] { return store_row(row_index); }); });
-    });
+    call_cpp([&] { prefetcher_->finish_batch(std::bind_front(&ReadAhead::get_row, this)); });
   }
 
   void read_batch() {
@@ -161,8 +184,9 @@ class ReadAhead {
   TupleTableSlot* output_slot_;
   // Null until the source is sorted.
   TupleTableSlot* sorted_row_slot_ = nullptr;
-  // A member, because an error in sort_source() skips the destructors of its variables.
+  // Members, because an error in sort_source() skips the destructors of its variables.
   std::vector<RowSortKey> sort_keys_;
+  absl::flat_hash_map<int64_t, int64_t> ranks_;
   bool is_started_ = false;
   bool is_exhausted_ = false;
   std::vector<MinimalTuple> tuples_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <memory>
@@ -31,6 +32,11 @@ class Prefetcher {
   virtual void add_row(TupleTableSlot* slot) = 0;
   // Ends a batch while the source is being sorted. Returns one key per row.
   virtual std::vector<RowSortKey> compute_sort_keys() = 0;
+  // Precedes compute_sort_keys(). `get_row` is as for finish_batch().
+  virtual void inspect_unsorted_rows(absl::FunctionRef<TupleTableSlot*(size_t)> /*get_row*/) {}
+  // Called after the last of those batches. Returns nothing, or positive ranks that take precedence
+  // over the keys, by the rows' indexes in the source. The other rows come last.
+  virtual absl::flat_hash_map<int64_t, int64_t> rank_rows() { return {}; }
   // Ends a batch whose rows PostgreSQL receives next. `get_row` returns a row of the batch, which
   // is valid until its next call.
   virtual void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) = 0;

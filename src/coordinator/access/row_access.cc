@@ -356,7 +356,11 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
     const TM_Result result = claim_version(relation, cache, locator, RowLockMode::kExclusive,
                                            command_id, crosscheck, *failure);
     if (result != TM_Ok) return result;
-    if (is_changing_partition) note_old_keys(relation, command_id, cache.load_row(locator));
+    if (is_changing_partition) {
+      note_old_keys(relation, command_id, cache.load_row(locator));
+    } else {
+      note_deleted_keys(relation, command_id, locator);
+    }
     note_removed_version(relation, command_id, locator);
     get_write_buffers().buffer_deletion(relation, command_id, locator, is_changing_partition);
     get_transaction_writes().last_deleted_locator = locator;

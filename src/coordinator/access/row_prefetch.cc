@@ -3,12 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "coordinator/access/merge_prediction.h"
 #include "coordinator/access/plan_effects.h"
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/access/scan_order.h"
+#include "coordinator/access/update_order.h"
+#include "coordinator/access/updated_keys.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/foreign_key_checks.h"
@@ -56,6 +59,10 @@ struct LockPlan {
   bool is_existence_test = false;
   // The number of further rows that the query is certain to consume, if they exist.
   size_t consumed_row_count = SIZE_MAX;
+  // Set for an UPDATE or MERGE that needs it, until its rows are sorted.
+  std::unique_ptr<UpdateOrder> update_order;
+  // The rows are sorted only if `update_order` requires it.
+  bool keeps_source_order = false;
 };
 
 class RowLockPrefetcher : public Prefetcher {
@@ -91,22 +98,26 @@ class RowLockPrefetcher : public Prefetcher {
     prefetched_count_ = 0;
   }
 
-  void add_row(TupleTableSlot* slot) override {
-    PendingRow& row = rows_.emplace_back();
-    if (slot->tts_isnull[plan_.ctid_column - 1]) return;
-    const auto target =
-        plan_.table_oid_column == InvalidAttrNumber
-            ? plan_.targets.begin()
-            : plan_.targets.find(DatumGetObjectId(slot->tts_values[plan_.table_oid_column - 1]));
-    if (target == plan_.targets.end()) return;
-    row = {&target->second, &target->second.lock,
-           get_write_buffers().resolve_item_pointer(
-               *describe_table(target->second.lock.relation),
-               *DatumGetItemPointer(slot->tts_values[plan_.ctid_column - 1]))};
+  void add_row(TupleTableSlot* slot) override { rows_.push_back(locate_row(slot)); }
+
+  void inspect_unsorted_rows(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) override {
+    if (!plan_.update_order) return;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      const PendingRow& row = rows_[index];
+      TupleTableSlot* values = row.table != nullptr ? get_row(index) : nullptr;
+      if (values != nullptr && plan_.is_merge) {
+        values = row.table->predictor->predict_version(
+            values, std::bind_front(&RowLockPrefetcher::load_target_row, this, index));
+      }
+      plan_.update_order->add_row(values != nullptr ? row.table->lock.relation : nullptr,
+                                  row.locator, values);
+    }
+    plan_.update_order->finish_batch();
   }
 
   // Rows without a target come last, so that a MERGE frees keys before it inserts them.
   std::vector<RowSortKey> compute_sort_keys() override {
+    if (plan_.keeps_source_order) return std::vector<RowSortKey>(rows_.size());
     struct TableRows {
       std::vector<size_t> indexes;
       std::vector<int64_t> locators;
@@ -127,6 +138,12 @@ class RowLockPrefetcher : public Prefetcher {
       }
     }
     return keys;
+  }
+
+  RowRanks rank_rows() override {
+    const std::unique_ptr<UpdateOrder> order = std::move(plan_.update_order);
+    if (!order || (plan_.keeps_source_order && !order->has_wrong_order())) return {};
+    return order->lock_and_rank_rows();
   }
 
   void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) override {
@@ -159,6 +176,19 @@ class RowLockPrefetcher : public Prefetcher {
     int64_t locator = 0;
   };
 
+  PendingRow locate_row(TupleTableSlot* slot) const {
+    if (slot->tts_isnull[plan_.ctid_column - 1]) return {};
+    const auto target =
+        plan_.table_oid_column == InvalidAttrNumber
+            ? plan_.targets.begin()
+            : plan_.targets.find(DatumGetObjectId(slot->tts_values[plan_.table_oid_column - 1]));
+    if (target == plan_.targets.end()) return {};
+    return {&target->second, &target->second.lock,
+            get_write_buffers().resolve_item_pointer(
+                *describe_table(target->second.lock.relation),
+                *DatumGetItemPointer(slot->tts_values[plan_.ctid_column - 1]))};
+  }
+
   static const CachedRow* find_cached_row(const PendingRow& row) {
     return get_row_cache(row.table->lock.relation).find_row(row.locator);
   }
@@ -179,14 +209,17 @@ class RowLockPrefetcher : public Prefetcher {
     get_row_cache(table->lock.relation).request_rows(locators, {});
   }
 
+  void load_target_row(size_t row_index, TupleTableSlot* slot) {
+    const PendingRow& row = rows_[row_index];
+    read_missing_rows(row_index);
+    RowCache& cache = get_row_cache(row.table->lock.relation);
+    cache.store_row(cache.load_row(row.locator), row.locator, slot);
+  }
+
   void predict_lock(size_t row_index, TupleTableSlot* source_row) {
     PendingRow& row = rows_[row_index];
-    const std::optional<CmdType> action =
-        row.table->predictor->predict_action(source_row, [&](TupleTableSlot* slot) {
-          read_missing_rows(row_index);
-          RowCache& cache = get_row_cache(row.table->lock.relation);
-          cache.store_row(cache.load_row(row.locator), row.locator, slot);
-        });
+    const std::optional<CmdType> action = row.table->predictor->predict_action(
+        source_row, std::bind_front(&RowLockPrefetcher::load_target_row, this, row_index));
     if (action == CMD_UPDATE) row.target = &row.table->update_lock;
     if (action == CMD_NOTHING) row.target = nullptr;
   }
@@ -276,6 +309,23 @@ bool has_only_constants(const List* targets) {
   return true;
 }
 
+// Returns null if the order of the locks will do.
+std::unique_ptr<UpdateOrder> make_update_order(ModifyTableState* node, const LockPlan& plan) {
+  const std::span tables(node->resultRelInfo, node->mt_nrels);
+  if (std::ranges::none_of(tables, has_ordered_key_triggers, &ResultRelInfo::ri_RelationDesc))
+    return nullptr;
+  auto order = std::make_unique<UpdateOrder>();
+  for (int index = 0; index < node->mt_nrels; ++index) {
+    const auto target = plan.targets.find(tables[index].ri_RelationDesc->rd_id);
+    if (target == plan.targets.end()) continue;
+    order->add_table(
+        target->second.lock,
+        call_postgres([&] { return ExecGetUpdatedCols(&tables[index], node->ps.state); }),
+        plan.is_merge ? NIL : static_cast<List*>(list_nth(node->mt_updateColnosLists, index)));
+  }
+  return order->is_needed() ? std::move(order) : nullptr;
+}
+
 void prefetch_for_modification(ModifyTableState* node, PlanState* source) {
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
                 .is_merge = node->operation == CMD_MERGE,
@@ -288,9 +338,13 @@ void prefetch_for_modification(ModifyTableState* node, PlanState* source) {
     plan.targets[RelationGetRelid(table.ri_RelationDesc)] = make_target_table(node, &table);
   }
   if (plan.targets.empty()) return;
+  if (node->operation != CMD_DELETE && plan.locks_ahead)
+    plan.update_order = make_update_order(node, plan);
   find_key_condition(source, plan);
   // The source of a MERGE may have an order on which the application relies.
-  const RowOrder order = plan.is_merge ? choose_row_order(source) : RowOrder::kSorted;
+  plan.keeps_source_order = plan.is_merge && choose_row_order(source) == RowOrder::kSource;
+  const RowOrder order =
+      plan.keeps_source_order && !plan.update_order ? RowOrder::kSource : RowOrder::kSorted;
   install_read_ahead(source, std::make_unique<RowLockPrefetcher>(std::move(plan)), order);
 }
 

@@ -8,6 +8,9 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "catalog/pg_trigger.h"
+#include "commands/trigger.h"
+#include "utils/fmgroids.h"
 }
 
 namespace mpp {
@@ -61,11 +64,25 @@ struct Command {
   std::map<std::pair<Oid, VersionKind>, VersionBatch> batches;
   int64_t row_count = 0;
   bool expects_new_version = false;
+  bool needs_order = false;
 };
 
 std::map<CommandId, Command> commands;
 
 }  // namespace
+
+bool has_ordered_key_triggers(Relation relation) {
+  const TriggerDesc* triggers = relation->trigdesc;
+  return triggers != nullptr &&
+         std::ranges::any_of(
+             std::span(triggers->triggers, triggers->numtriggers), [](const Trigger& trigger) {
+               return TRIGGER_TYPE_MATCHES(trigger.tgtype, TRIGGER_TYPE_ROW, TRIGGER_TYPE_AFTER,
+                                           TRIGGER_TYPE_UPDATE) &&
+                      trigger.tgenabled != TRIGGER_DISABLED &&
+                      (trigger.tgfoid == F_RI_FKEY_CASCADE_UPD ||
+                       RI_FKey_trigger_type(trigger.tgfoid) == RI_TRIGGER_NONE);
+             });
+}
 
 void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row) {
   // A subscription changes one row with each command, and runs no executor that would check it.
@@ -74,6 +91,7 @@ void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row
     return;
   Command& command = commands[command_id];
   ++command.row_count;
+  command.needs_order |= has_ordered_key_triggers(relation);
   VersionBatch& batch = command.add_version(relation, VersionKind::kOld);
   for (size_t index = 0; index < batch.columns.size(); ++index) {
     batch.values.get_column(index).append_row(
@@ -90,12 +108,23 @@ void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot
   batch.converter.append_slot(slot, batch.values);
 }
 
+void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator) {
+  const auto entry = commands.find(command_id);
+  if (entry == commands.end() || !entry->second.needs_order) return;
+  note_old_keys(relation, command_id, get_row_cache(relation).load_row(locator));
+  entry->second.expects_new_version = false;
+}
+
 void check_updated_keys(CommandId command_id) {
   const auto entry = commands.extract(command_id);
   if (!entry || entry.mapped().row_count < 2) return;
   Command& command = entry.mapped();
   for (auto& [batch_key, batch] : command.batches) batch.move_rows(command.changes);
-  command.changes.refuse_cycle();
+  if (command.needs_order) {
+    command.changes.refuse_wrong_order();
+  } else {
+    command.changes.refuse_cycle();
+  }
 }
 
 void discard_updated_keys(SubTransactionId subtransaction_id) {

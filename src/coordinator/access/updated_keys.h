@@ -7,10 +7,17 @@
 
 namespace mpp {
 
+// Returns whether the table has ON UPDATE CASCADE or a user's AFTER row trigger for updates. Their
+// events fire in the order of the rows. If a row took a key before another freed it, the second
+// event would also apply to the referencing rows that the first has changed.
+bool has_ordered_key_triggers(Relation relation);
+
 // Called for a version whose key the command changes, or that it moves to another partition.
 void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row);
 // Called for the successor of that version. Ignores a row that has no such predecessor.
 void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot);
+// Called for a version that the command deletes.
+void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator);
 // Called when the command has made all its changes.
 void check_updated_keys(CommandId command_id);
 // Forgets the commands of this subtransaction and its descendants.

@@ -1,0 +1,11 @@
+# ON UPDATE CASCADE moved rows to another parent
+
+- **Found by:** The review of the fix for exchanged keys.
+- **Symptom:** After `UPDATE customers SET id = id - 1`, half of the invoices belonged to another customer.
+- **Cause:** The data nodes accept a chain of keys in any order, but the triggers fire in the order of the
+  rows. If 5 became 4 before 4 became 3, the second cascade also moved the rows of the first.
+- **Fix:** With a cascade or a user's `AFTER UPDATE` row trigger, a key that is taken before it is freed raises
+  23505, as in PostgreSQL. An UPDATE or MERGE avoids that: it locks its rows in the lock order, and then processes
+  them in the order of their keys' dependencies. Cost: it reads its rows twice if it assigns a key.
+- **Data:** Rows that were moved wrongly cannot be recognized.
+- **Test:** `tests/test_key_cycles.py`.
