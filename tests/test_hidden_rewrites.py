@@ -499,3 +499,15 @@ def test_table_that_was_created_logged_cannot_reference_an_unlogged_one(connecti
         CREATE UNLOGGED TABLE c (id int PRIMARY KEY) USING heap""")
     with pytest.raises(psycopg.errors.InvalidTableDefinition):
         connection.execute("ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a table with an open cursor cannot become logged"
+)
+def test_later_key_to_an_unlogged_table_with_a_cursor(oracle):
+    oracle.execute("""
+        CREATE UNLOGGED TABLE b (id int PRIMARY KEY) USING heap;
+        CREATE UNLOGGED TABLE a (id int REFERENCES b);
+        CREATE UNLOGGED TABLE c (id int PRIMARY KEY) USING heap""")
+    oracle.execute("BEGIN; DECLARE entries CURSOR FOR TABLE c")
+    oracle.assert_same_result("ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c")

@@ -10,4 +10,6 @@
   The table is now copied as by `VACUUM FULL`, at the commit if it is in use.
 - **Regression:** The review of the fix found logged_table_refuses_later_key: a table that had become logged
   refused a later key to an unlogged one (42P16), so a restore lost it. That table now becomes logged first.
+- **Open:** later_key_beside_cursor: that later key still gets 42P16 while its referenced table has an open
+  cursor or pending triggers. PostgreSQL checks the persistence at once, so the conversion cannot be postponed.
 - **Test:** `tests/test_hidden_rewrites.py`.

@@ -238,8 +238,10 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   std::string bytes =
       encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns);
   metadata.byte_count = bytes.size();
-  const size_t max_record_bytes =
-      record_segment_bytes > record_budget_bytes_ ? kMaxTinySegmentBytes : kMaxRecordSegmentBytes;
+  // All replicas must choose alike for a segment that they build with the same content key.
+  const size_t max_record_bytes = content_key.empty() && record_segment_bytes > record_budget_bytes_
+                                      ? kMaxTinySegmentBytes
+                                      : kMaxRecordSegmentBytes;
   if (metadata.row_count >= file_min_rows_ || bytes.size() > max_record_bytes) {
     metadata.file_name = make_file_name(storage_id, content_key);
   }
