@@ -106,7 +106,9 @@ def test_uninterruptible_call_blocks_queries(cluster, condition, copy_count):
     ).fetchall() == [(True,)]
 
 
-def test_long_search_on_the_coordinator_can_be_cancelled(cluster):
+def test_long_search_on_the_coordinator_can_be_cancelled(start_cluster):
+    # A single node would also run the expressions above the aggregate.
+    cluster = start_cluster(2)
     cluster.execute(f"CREATE TABLE documents AS SELECT {RANDOM_LETTERS} AS body")
     connection = cluster.connect(options="-c statement_timeout=2s")
     future = run_in_background(
@@ -116,8 +118,8 @@ def test_long_search_on_the_coordinator_can_be_cancelled(cluster):
     assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
 
 
-def test_results_of_a_long_search_on_the_coordinator(cluster):
-    connection = cluster.connect()
+def test_results_of_a_long_search_on_the_coordinator(start_cluster):
+    connection = start_cluster(2).connect()
     connection.execute("CREATE TABLE documents AS SELECT repeat('äB€ab😀 ', 40000) AS body")
     # The unused alternative makes the search count as long.
     for call in [
