@@ -337,12 +337,19 @@ def test_aggregates_of_a_stable_function_share_their_order(events):
         "list_ids({0}) a JOIN list_ids(event_key => {0}) b ON a = b JOIN events ON id = -a",
         "list_ids({0}) a JOIN list_ids((SELECT {0})) b ON a = b",
         "list_ids({0}) a WHERE a IN (SELECT list_ids({0}))",
+        "wrap_ids({0}) a JOIN wrap_ids({0}) b ON a = b",
+        "wrap_ids({0}) a JOIN list_ids({0}) b ON a = b",
+        "join_ids({0})",
     ],
 )
 def test_inlined_function_has_the_same_rows_in_each_call(events, calls):
     events.execute(
         """CREATE FUNCTION list_ids(event_key bigint) RETURNS SETOF int STABLE LANGUAGE sql AS
-           'SELECT -id FROM events WHERE key = event_key LIMIT 5'"""
+           'SELECT -id FROM events WHERE key = event_key LIMIT 5';
+           CREATE FUNCTION wrap_ids(int) RETURNS SETOF int STABLE LANGUAGE sql AS
+           'SELECT * FROM list_ids($1)';
+           CREATE FUNCTION join_ids(int) RETURNS SETOF int STABLE LANGUAGE sql AS
+           'SELECT a FROM list_ids($1) a JOIN list_ids($1) b ON a = b'"""
     )
     for key in range(20):
         events.assert_same_result(f"SELECT count(*) FROM {calls.format(key)}")

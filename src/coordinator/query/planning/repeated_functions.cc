@@ -1,5 +1,8 @@
 #include "coordinator/query/planning/repeated_functions.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/postgres_tree.h"
@@ -15,9 +18,8 @@ namespace {
 // Of the statements that are being planned.
 List* repeated_function_oids = NIL;
 
-bool may_be_equal_call(const FuncExpr& call, Node* node) {
-  const auto* other = as<FuncExpr>(node);
-  if (!IsA(node, FuncExpr) || other == &call || other->funcid != call.funcid) return false;
+bool may_be_equal_call(const FuncExpr& call, const FuncExpr* other) {
+  if (other == &call || other->funcid != call.funcid) return false;
   for (int index = 0; index < std::min(list_length(call.args), list_length(other->args)); ++index) {
     Node* left = strip_implicit_coercions(as_node(list_nth(call.args, index)));
     Node* right = strip_implicit_coercions(as_node(list_nth(other->args, index)));
@@ -29,41 +31,82 @@ bool may_be_equal_call(const FuncExpr& call, Node* node) {
   return true;
 }
 
-bool has_arbitrary_inlined_rows(const RangeTblEntry* entry) {
+bool is_user_set_function(Node* node) {
+  return IsA(node, FuncExpr) && as<FuncExpr>(node)->funcretset &&
+         as<FuncExpr>(node)->funcid >= FirstNormalObjectId;
+}
+
+// Returns null unless PostgreSQL would inline the function of `entry`.
+Query* get_inlined_body(const RangeTblEntry* entry) {
   PlannerGlobal global{.type = T_PlannerGlobal};
   PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
   RangeTblEntry* copy = copy_node(entry);
   copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
-  Query* body = inline_set_returning_function(&root, copy);
-  return body != nullptr && reads_distributed_table(body) && has_arbitrary_result(body);
+  return inline_set_returning_function(&root, copy);
 }
 
-// Throws PostgresError.
-List* list_repeated_functions(Query* statement) {
-  List* function_oids = NIL;
-  visit_descendants(statement, [&](Node* node, Index) {
-    const auto* entry = as<RangeTblEntry>(node);
-    if (!IsA(node, RangeTblEntry) || entry->rtekind != RTE_FUNCTION) return;
-    const auto* call = as<FuncExpr>(linitial_node(RangeTblFunction, entry->functions)->funcexpr);
-    if (!IsA(call, FuncExpr) || !call->funcretset || call->funcid < FirstNormalObjectId ||
-        !has_descendant(
-            statement, [&](Node* other, Index) { return may_be_equal_call(*call, other); })) {
-      return;
-    }
-    call_postgres([&] {
-      if (!list_member_oid(function_oids, call->funcid) && has_arbitrary_inlined_rows(entry)) {
-        function_oids = lappend_oid(function_oids, call->funcid);
+// Searches a statement and the bodies that it would inline. Methods throw PostgresError.
+class CallSearch {
+ public:
+  // Returns whether one of the bodies in `query` reads a distributed table.
+  bool add_calls(Query* query) {
+    bool has_distributed_body = false;
+    visit_descendants(query, [&](Node* node, Index) {
+      if (is_user_set_function(node)) calls_.push_back(as<FuncExpr>(node));
+      if (IsA(node, RangeTblEntry) && as<RangeTblEntry>(node)->rtekind == RTE_FUNCTION) {
+        has_distributed_body |= add_body(as<RangeTblEntry>(node));
       }
     });
-  });
-  return function_oids;
-}
+    return has_distributed_body;
+  }
+
+  [[nodiscard]] List* list_repeated_functions() const {
+    List* function_oids = NIL;
+    call_postgres([&] {
+      for (const FuncExpr* call : arbitrary_calls_) {
+        if (std::ranges::any_of(
+                calls_, [&](const FuncExpr* other) { return may_be_equal_call(*call, other); })) {
+          function_oids = list_append_unique_oid(function_oids, call->funcid);
+        }
+      }
+    });
+    return function_oids;
+  }
+
+ private:
+  bool add_body(const RangeTblEntry* entry) {
+    auto* call = as<FuncExpr>(linitial_node(RangeTblFunction, entry->functions)->funcexpr);
+    if (!is_user_set_function(as_node(call)) ||
+        std::ranges::count(enclosing_oids_, call->funcid) > 0)
+      return false;
+    Query* body = call_postgres([&] { return get_inlined_body(entry); });
+    if (body == nullptr) return false;
+    enclosing_oids_.push_back(call->funcid);
+    const bool is_distributed =
+        add_calls(body) || call_postgres([&] { return reads_distributed_table(body); });
+    enclosing_oids_.pop_back();
+    if (is_distributed && call_postgres([&] { return has_arbitrary_result(body); })) {
+      arbitrary_calls_.push_back(call);
+    }
+    return is_distributed;
+  }
+
+  std::vector<const FuncExpr*> calls_;
+  // Those whose inlined body has arbitrary rows of a distributed table.
+  std::vector<const FuncExpr*> arbitrary_calls_;
+  // The functions whose bodies are being searched; one may be recursive.
+  std::vector<Oid> enclosing_oids_;
+};
 
 }  // namespace
 
 PlannedStmt* plan_with_repeated_functions(Query* statement,
                                           absl::FunctionRef<PlannedStmt*()> plan) {
-  List* function_oids = call_cpp([&] { return list_repeated_functions(statement); });
+  List* function_oids = call_cpp([&] {
+    CallSearch search;
+    search.add_calls(statement);
+    return search.list_repeated_functions();
+  });
   if (function_oids == NIL) return plan();
   List* const enclosing_oids = repeated_function_oids;
   PlannedStmt* volatile result = nullptr;
