@@ -90,6 +90,7 @@ def test_lost_node_leaves_no_files_of_two_exports(exported, directory, step):
             path.replace(directory / path.name)
         assert read_amounts(directory) == [0] * 100
     export_amounts(exported, directory)
+    assert not list(directory.glob(".pg_mpp_previous.*/*"))
     import_amounts(exported, directory)
     assert exported.execute("SELECT count(*), sum(amount) FROM imported") == [(100, 100)]
 

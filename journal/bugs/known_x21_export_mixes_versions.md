@@ -7,7 +7,8 @@
 - **Cause:** Each node's last step was one rename, or a program's own action.
 - **Fix, for files:** All nodes first move their previous file aside, and a new file gets its name only
   when all have. A failure up to there moves them back. After it, a node that loses the session cannot
-  know what the others did, so it leaves its file missing and keeps the previous one. A lock on the file
+  know what the others did, so it leaves its file missing and keeps the previous one until
+  an export completes (the review of this fix found that those files accumulated). A lock on the file
   name orders exports and imports. This costs three more round trips, two directory flushes, and a
   moment in which the names do not exist.
 - **Rejected:** A marker file beside an unfinished export protects only our own import of plain files,

@@ -21,6 +21,7 @@ namespace {
 constexpr int kStopCheckIntervalMs = 20;
 // As for the files of PostgreSQL's COPY TO.
 constexpr mode_t kNewFileMode = 0644;
+constexpr std::string_view kWithdrawnPrefix = ".pg_mpp_previous.";
 constexpr int kPipeBytes = 1 << 20;
 // The engine may exit without running a destructor, which must not look like the end of the
 // program's input. A watchdog in the program's process group therefore keeps the engine's end of
@@ -54,6 +55,25 @@ void flush_parent_directory(const std::filesystem::path& path) {
   // As in PostgreSQL, a directory that cannot be opened is not flushed.
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   if (access(directory.c_str(), R_OK) == 0) flush_path(directory);
+}
+
+// The export is complete even if this fails. An empty directory may be another node's new one.
+void remove_withdrawn_file(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) == 0) rmdir(path.parent_path().c_str());
+}
+
+// Removes the versions of `final_path` that failed exports have left.
+void remove_earlier_withdrawn_files(const std::filesystem::path& final_path) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(absolute(final_path).parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    struct stat status;
+    if (entry->path().filename().native().starts_with(kWithdrawnPrefix) &&
+        lstat(entry->path().c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+        status.st_uid == geteuid()) {
+      remove_withdrawn_file(entry->path() / final_path.filename());
+    }
+  }
 }
 
 }  // namespace
@@ -147,7 +167,7 @@ void ExternalStream::withdraw_previous_file() {
     return;
   }
   if (S_ISDIR(status.st_mode)) throw_stream_error("replace", EISDIR);
-  std::string directory = final_path_.parent_path() / ".pg_mpp_previous.XXXXXX";
+  std::string directory = final_path_.parent_path() / fmt::format("{}XXXXXX", kWithdrawnPrefix);
   if (mkdtemp(directory.data()) == nullptr) throw_stream_error("replace", errno);
   std::filesystem::path path = directory / final_path_.filename();
   if (rename(final_path_.c_str(), path.c_str()) != 0) {
@@ -173,10 +193,9 @@ void ExternalStream::close_output() {
   if (!is_committed_) {
     if (const int error_number = restore_previous_file())
       throw_stream_error("restore", error_number);
-  } else if (!previous_path_.empty()) {
-    // The export is complete even if these fail.
-    unlink(previous_path_.c_str());
-    rmdir(previous_path_.parent_path().c_str());
+  } else if (!final_path_.empty()) {
+    if (!previous_path_.empty()) remove_withdrawn_file(previous_path_);
+    remove_earlier_withdrawn_files(final_path_);
   }
 }
 

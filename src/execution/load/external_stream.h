@@ -38,7 +38,8 @@ class ExternalStream {
   void commit_output() { is_committed_ = true; }
   // Renames the temporary file, or ends the program's input and waits for its exit.
   void publish_output();
-  // Removes the withdrawn file after commit_output(), and otherwise moves it back.
+  // After commit_output(), removes all withdrawn versions of the file. Otherwise moves this one
+  // back.
   void close_output();
 
  private:
