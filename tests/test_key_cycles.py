@@ -5,6 +5,8 @@ import random
 import psycopg
 import pytest
 
+from harness.oracle import capture_outcome
+
 PLAIN = "CREATE TABLE t (id int PRIMARY KEY, part int, note int)"
 REPLICATED = """CREATE TABLE t (id int PRIMARY KEY, part int, note int UNIQUE)
     WITH (mpp.replicated)"""
@@ -175,6 +177,39 @@ def test_key_is_not_taken_before_it_is_freed(connection, statement):
             AS 'BEGIN RETURN $1 + 1; END'""")
     with pytest.raises(psycopg.errors.UniqueViolation):
         connection.execute(statement)
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_valid"),
+    [
+        ("WITH d AS (DELETE FROM t RETURNING *) INSERT INTO t SELECT id, 1, note FROM d", True),
+        ("WITH d AS (DELETE FROM t) INSERT INTO t SELECT id, 1, note FROM t", False),
+        ("WITH d AS (UPDATE t SET id = -id) INSERT INTO t SELECT id, 1, note FROM t", False),
+        ("WITH d AS (DELETE FROM t) INSERT INTO t SELECT -id, 1, note FROM t", True),
+        ("UPDATE t SET id = id - 1", True),
+        (
+            """MERGE INTO t USING (SELECT * FROM t ORDER BY id) s
+            ON t.id = s.id AND t.note = -s.note WHEN NOT MATCHED BY SOURCE THEN DELETE
+            WHEN NOT MATCHED THEN INSERT VALUES (id, 1, note)""",
+            None,
+        ),
+    ],
+)
+@pytest.mark.parametrize("timing", ["BEFORE", "AFTER"])
+def test_trigger_maintains_a_copy_by_key(connection, timing, statement, is_valid):
+    connection.execute(f"""{PLAIN}; {ROWS};
+        CREATE TABLE copies USING heap AS TABLE t;
+        CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            DELETE FROM copies WHERE id IN (old.id, new.id);
+            INSERT INTO copies SELECT new.* WHERE tg_op <> 'DELETE';
+            RETURN coalesce(new, old);
+        END $$;
+        CREATE TRIGGER copy_row {timing} INSERT OR UPDATE OR DELETE ON t
+            FOR EACH ROW EXECUTE FUNCTION copy_row()""")
+    sqlstate = capture_outcome(connection, statement).sqlstate
+    # With None, the plan decides whether the deletions come first.
+    assert sqlstate in {True: [None], False: ["23505"], None: [None, "23505"]}[is_valid]
+    assert sorted(connection.execute("TABLE copies")) == sorted(connection.execute("TABLE t"))
 
 
 def test_key_update_needs_no_temporary_file(connection):

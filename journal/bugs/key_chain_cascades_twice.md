@@ -4,8 +4,10 @@
 - **Symptom:** After `UPDATE customers SET id = id - 1`, half of the invoices belonged to another customer.
 - **Cause:** The data nodes accept a chain of keys in any order, but the triggers fire in the order of the
   rows. If 5 became 4 before 4 became 3, the second cascade also moved the rows of the first.
-- **Fix:** With a cascade or a user's `AFTER UPDATE` row trigger, a key that is taken before it is freed raises
+- **Fix:** With a cascade or a user's row trigger, a key that is taken before it is freed raises
   23505, as in PostgreSQL. An UPDATE or MERGE avoids that: it locks its rows in the lock order, and then processes
   them in the order of their keys' dependencies. Cost: it reads its rows twice if it assigns a key.
+- **Same mistake:** The review of SQL found key_taken_before_it_is_freed: the same for the insertions and
+  deletions of a MERGE or of WITH queries, and for BEFORE triggers that write heap tables.
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/test_key_cycles.py`.

@@ -488,6 +488,8 @@ std::vector<ColumnNumber> list_arbiter_columns(const ModifyTableState& node) {
 
 void prepare_statement(const QueryDesc& query, bool is_run_to_completion) {
   PlanState* root = query.planstate;
+  if (query.operation == CMD_MERGE || query.plannedstmt->hasModifyingCTE)
+    expect_insertions(query.estate->es_output_cid);
   const auto prepare = [&](PlanState* node, bool is_complete) {
     if (prepare_modification(castNode(ModifyTableState, node), root, is_complete))
       install_scan_order(outerPlanState(node),

@@ -64,6 +64,8 @@ struct Command {
   std::map<std::pair<Oid, VersionKind>, VersionBatch> batches;
   int64_t row_count = 0;
   bool expects_new_version = false;
+  bool may_insert = false;
+  // A table with ordered triggers has freed a key.
   bool needs_order = false;
 };
 
@@ -76,9 +78,7 @@ bool has_ordered_key_triggers(Relation relation) {
   return triggers != nullptr &&
          std::ranges::any_of(
              std::span(triggers->triggers, triggers->numtriggers), [](const Trigger& trigger) {
-               return TRIGGER_TYPE_MATCHES(trigger.tgtype, TRIGGER_TYPE_ROW, TRIGGER_TYPE_AFTER,
-                                           TRIGGER_TYPE_UPDATE) &&
-                      trigger.tgenabled != TRIGGER_DISABLED &&
+               return TRIGGER_FOR_ROW(trigger.tgtype) && trigger.tgenabled != TRIGGER_DISABLED &&
                       (trigger.tgfoid == F_RI_FKEY_CASCADE_UPD ||
                        RI_FKey_trigger_type(trigger.tgfoid) == RI_TRIGGER_NONE);
              });
@@ -101,16 +101,28 @@ void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row
   batch.values.end_row();
 }
 
+void expect_insertions(CommandId command_id) { commands[command_id].may_insert = true; }
+
 void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot) {
   const auto entry = commands.find(command_id);
-  if (entry == commands.end() || !entry->second.expects_new_version) return;
-  VersionBatch& batch = entry->second.add_version(relation, VersionKind::kNew);
+  if (entry == commands.end()) return;
+  Command& command = entry->second;
+  if (!command.expects_new_version) {
+    if (!command.may_insert || !has_ordered_key_triggers(relation) ||
+        describe_table(relation)->schema.unique_keys.empty())
+      return;
+    ++command.row_count;
+  }
+  VersionBatch& batch = command.add_version(relation, VersionKind::kNew);
   batch.converter.append_slot(slot, batch.values);
 }
 
 void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator) {
   const auto entry = commands.find(command_id);
-  if (entry == commands.end() || !entry->second.needs_order) return;
+  // Only an earlier row can have taken the key too soon.
+  if (entry == commands.end() || entry->second.row_count == 0 ||
+      !has_ordered_key_triggers(relation))
+    return;
   note_old_keys(relation, command_id, get_row_cache(relation).load_row(locator));
   entry->second.expects_new_version = false;
 }

@@ -7,14 +7,16 @@
 
 namespace mpp {
 
-// Returns whether the table has ON UPDATE CASCADE or a user's AFTER row trigger for updates. Their
-// events fire in the order of the rows. If a row took a key before another freed it, the second
-// event would also apply to the referencing rows that the first has changed.
+// Returns whether the table has ON UPDATE CASCADE or a user's row trigger. They fire in the order
+// of the rows. If a row took a key before another freed it, the second event would also apply to
+// what the first has written for that key.
 bool has_ordered_key_triggers(Relation relation);
 
+// Called before a command that may both insert rows and free keys.
+void expect_insertions(CommandId command_id);
 // Called for a version whose key the command changes, or that it moves to another partition.
 void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row);
-// Called for the successor of that version. Ignores a row that has no such predecessor.
+// Called for the successor of that version, and for each inserted row.
 void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot);
 // Called for a version that the command deletes.
 void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator);
