@@ -42,9 +42,11 @@ def test_commit_is_refused_while_most_nodes_are_down(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     cluster.execute("BEGIN; INSERT INTO notes VALUES (0); PREPARE TRANSACTION 'earlier'")
+    cluster.execute("CREATE DATABASE other")
     cluster.data_nodes[0].kill()
     wait_for_up_count(cluster, 0)
     for statement in (
+        "DROP DATABASE other",
         "INSERT INTO notes VALUES (1)",
         "BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'later'",
         "COMMIT PREPARED 'earlier'",
@@ -52,6 +54,7 @@ def test_commit_is_refused_while_most_nodes_are_down(start_cluster):
         with pytest.raises(psycopg.OperationalError, match=r"needs half of the data nodes.*data0"):
             cluster.execute(statement)
     assert cluster.execute("TABLE notes") == []
+    cluster.connect(dbname="other")
 
     # The ways out for an operator.
     cluster.execute("ALTER SYSTEM SET work_mem = '5MB'")
@@ -61,17 +64,37 @@ def test_commit_is_refused_while_most_nodes_are_down(start_cluster):
     assert cluster.execute("TABLE notes ORDER BY id") == [(0,), (2,)]
 
 
-def test_commit_that_loses_its_nodes_after_the_decision_is_not_acknowledged(start_cluster):
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_commit_that_loses_its_nodes_after_the_decision_waits(start_cluster, is_cancelled):
     cluster = start_cluster(1, SETTINGS)
     create_accounts(cluster)
     cluster.coordinator.arm_fault("commit_after_decision", "pause")
-    deposit = run_in_background(cluster.execute, DEPOSIT)
+    connection = cluster.connect()
+    pid = connection.info.backend_pid
+    deposit = run_in_background(connection.execute, DEPOSIT)
     cluster.coordinator.wait_for_fault("commit_after_decision")
     cluster.data_nodes[0].kill()
     cluster.coordinator.disarm_fault("commit_after_decision")
-    assert isinstance(deposit.exception(), psycopg.OperationalError)
+    wait_for_up_count(cluster, 0)
+    waiter = f"SELECT 1 FROM pg_stat_activity WHERE pid = {pid} AND wait_event = 'Extension'"
+    wait_until(lambda: deposit.done() or cluster.execute(waiter))
+    assert not deposit.done()
+    if is_cancelled:
+        cluster.execute(f"SELECT pg_cancel_backend({pid})")
+        wait_until(deposit.done)
     cluster.start()
+    assert isinstance(deposit.exception(), psycopg.OperationalError if is_cancelled else type(None))
     assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_detachment_of_a_local_standby_keeps_the_quorum(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.add_standby()
+    cluster.data_nodes[0].kill()
+    wait_for_up_count(cluster, 0)
+    run_mppctl("detach-standby", "--dir", cluster.directory)
+    with pytest.raises(psycopg.OperationalError, match="needs half of the data nodes"):
+        cluster.execute("CREATE SCHEMA unconfirmed")
 
 
 def test_unconfirmed_old_disk_does_not_serve_heap_tables(start_cluster):

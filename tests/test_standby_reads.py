@@ -162,6 +162,25 @@ def test_table_is_not_looked_up_in_an_old_search_path(hosts, reader):
         assert fetch_value(reader, VALUE) == 7
 
 
+def test_catalog_query_with_an_empty_search_path_survives_unrelated_ddl(hosts, reader):
+    reader.execute("SET search_path = ''")
+    changes = ["CREATE ROLE newer_role", "ALTER TABLE counters ADD COLUMN note text"]
+    query = "SELECT count(*) FROM pg_authid WHERE rolname = 'newer_role'"
+    assert read_during_lag(hosts, reader, changes, lambda: fetch_value(reader, query)) == 1
+
+
+def test_worker_of_a_dump_starts_while_its_leader_blocks_the_replay(hosts, reader):
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    snapshot = fetch_value(reader, "SELECT pg_export_snapshot()")
+    with hosts.standby.pause("startup"), hosts.connect(hosts.standby) as worker:
+        hosts.execute(INCREMENT)
+        worker.execute("SET ROLE analyst; SET statement_timeout = '30s'")
+        worker.execute("SELECT pg_catalog.set_config('search_path', 'public', false)")
+        worker.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        worker.execute(f"SET TRANSACTION SNAPSHOT '{snapshot}'")
+        assert fetch_value(worker, VALUE) == 0
+
+
 def test_standby_answers_only_while_it_is_known_to_be_current(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
         hosts.start()

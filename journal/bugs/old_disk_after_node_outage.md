@@ -12,4 +12,8 @@
   `synchronous_commit = local` or the operator runs `mppctl start --force`.
 - **Rejected:** A stricter start cannot replace that cost. If no node was up, all disks equal those
   after a power cut without the commit. Otherwise every start would need all nodes.
-- **Test:** `tests/test_commit_quorum.py`, its first three tests.
+- **Corrected after the review:** Closing the connection of a commit that lost its nodes after the
+  decision broke a fault test, so it waits. Detaching a standby on the same machine counted as
+  `--force` (`detachment_disables_quorum`); only `mppctl start --force` does. Statements that
+  remove files before their commit, such as `DROP TABLESPACE`, are refused at their start.
+- **Test:** `tests/test_commit_quorum.py`, its first four tests.

@@ -5,7 +5,8 @@
   other half and the partner are then lost, and a server starts with an older disk. The first half
   elects it without the commit.
 - **Cause:** Half of the nodes suffice for a commit, and the other half for an election.
-- **Fix:** Open. The same two halves no longer confirm a start without an election. A strict majority
+- **Fix:** Open. The same two halves no longer confirm a start without an election
+  (`half_of_nodes_confirms_old_disk`, from the review). A strict majority
   for a restarted candidate was tried, and ends the failover between two sites that
   `test_commits_survive_the_repair_of_a_two_site_partition` requires. One for commits would stop a
   two-node cluster at the loss of one node. An odd number of nodes has no tie.

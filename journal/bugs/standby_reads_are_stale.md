@@ -10,4 +10,7 @@
   commits for up to 30 s. Waiting only for the received WAL leaves a detached standby stale.
   `hot_standby_feedback` would keep a waiting snapshot from blocking the replay, but delays the
   coordinator's vacuum even while the standby is down; the session releases its xmin instead.
+- **Corrected after the review:** `pg_dumpall` got 40001 for unrelated DDL (`dumpall_on_standby`), so
+  without a lookup only plans with user objects do. A worker of `pg_dump` waited for the replay that
+  its leader blocked (`parallel_dump_on_standby`), so queries of no table are exempt for all roles.
 - **Test:** `tests/test_standby_reads.py`.

@@ -54,7 +54,7 @@ bool is_extension_function(Oid function_oid) {
 
 }  // namespace
 
-bool is_monitoring_query(const PlannedStmt& plan) {
+bool is_status_query(const PlannedStmt& plan) {
   bool has_function = false;
   bool has_shared_catalog = false;
   foreach_node(RangeTblEntry, entry, plan.rtable) {
@@ -63,7 +63,11 @@ bool is_monitoring_query(const PlannedStmt& plan) {
     if (!IsSharedRelation(entry->relid)) return false;
     has_shared_catalog = true;
   }
-  return (has_function || !has_shared_catalog) && has_privs_of_role(GetUserId(), ROLE_PG_MONITOR);
+  return has_function || !has_shared_catalog;
+}
+
+bool is_monitoring_query(const PlannedStmt& plan) {
+  return is_status_query(plan) && has_privs_of_role(GetUserId(), ROLE_PG_MONITOR);
 }
 
 bool is_monitoring_function(Oid function_oid) {

@@ -9,8 +9,10 @@ struct PlannedStmt;
 
 namespace mpp {
 
-// Returns whether a member of pg_monitor runs `plan`, and it reads no table but the shared catalogs
-// that status views join. Each function that it calls must be checked too.
+// Returns whether `plan` reads no table but the shared catalogs that status views join. Each
+// function that it calls must be checked too.
+bool is_status_query(const PlannedStmt& plan);
+// The same, and a member of pg_monitor runs it.
 bool is_monitoring_query(const PlannedStmt& plan);
 bool is_monitoring_function(Oid function_oid);
 // Returns whether a function that is not volatile may read tables with its caller's snapshot.

@@ -67,6 +67,7 @@ struct ConfirmationRounds {
   WaitableCounter reported_number;
   std::atomic<uint64_t> reported_position = 0;
   std::atomic<std::chrono::steady_clock::time_point> report_time;
+  std::atomic<uint64_t> stalled_replay_position = 0;
 };
 
 ConfirmationRounds* rounds;
@@ -183,6 +184,8 @@ std::optional<uint64_t> wait_for_commit_position(uint64_t round_number) {
   pgstat_report_wait_end();
   return is_reported ? std::optional(rounds->reported_position.load()) : std::nullopt;
 }
+
+std::atomic<uint64_t>& get_stalled_replay_position() { return rounds->stalled_replay_position; }
 
 bool is_commit_position_requested() {
   return rounds->requested_number.get_value() > rounds->reported_number.get_value();

@@ -4,6 +4,7 @@
 // one request of the partner link. All statements that wait when it begins share it. On the
 // standby, a round tells up to which position its coordinator had acknowledged commits.
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -42,6 +43,8 @@ void report_no_later_commit(uint64_t round_number);
 bool is_commit_position_recent();
 // Waits briefly, and returns the position if the round is complete.
 std::optional<uint64_t> wait_for_commit_position(uint64_t round_number);
+// The replay position at which a session last waited in vain.
+std::atomic<uint64_t>& get_stalled_replay_position();
 // Returns whether a session has requested a round that is not complete.
 bool is_commit_position_requested();
 

@@ -9,6 +9,7 @@
 #include "postgres/settings.h"
 
 extern "C" {
+#include "access/transam.h"
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
@@ -72,7 +73,10 @@ WaitResult wait_for_replay(WaitLimits limits, UnusedSnapshot& snapshot) {
     } else if (limits.is_extended_by_progress) {
       deadline = Clock::now() + limits.timeout;
     }
-    if (Clock::now() >= deadline) return WaitResult::kReplayStalled;
+    if (Clock::now() >= deadline) {
+      if (limits.timeout >= kLookupTimeout) get_stalled_replay_position() = replayed_position;
+      return WaitResult::kReplayStalled;
+    }
     pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
     pg_usleep(interval.count());
     pgstat_report_wait_end();
@@ -132,6 +136,26 @@ void check_search_path() {
     call_cpp([] { throw make_catalog_change_error(); });
 }
 
+bool may_depend_on_user_objects(const PlannedStmt& plan) {
+  // A cached plan does not list the functions that have become constants.
+  if (ActivePortal != nullptr && ActivePortal->cplan != nullptr) return true;
+  foreach_oid(relation_oid, plan.relationOids) {
+    if (relation_oid >= FirstNormalObjectId) return true;
+  }
+  return plan.invalItems != NIL;
+}
+
+// For a statement that may be a status query, which a stalled standby must answer too.
+void try_catch_up() {
+  if (!is_commit_position_recent() || GetRecoveryPauseState() != RECOVERY_NOT_PAUSED ||
+      GetXLogReplayRecPtr(nullptr) == get_stalled_replay_position() ||
+      strcmp(application_name, "mppctl") == 0)
+    return;
+  const WaitLimits limits{holds_earlier_snapshot() ? kConflictLookupTimeout : kLookupTimeout,
+                          !has_privs_of_role(GetUserId(), ROLE_PG_MONITOR)};
+  call_cpp([&] { catch_up(limits); });
+}
+
 void require_replay() {
   const WaitResult result = catch_up({get_peer_timeout()});
   if (result != WaitResult::kCurrent) {
@@ -162,22 +186,24 @@ void await_replay_before_lookup() {
       lookup_message_time == GetCurrentStatementStartTimestamp())
     return;
   note_catalog_use();
-  if (!is_commit_position_recent() || GetRecoveryPauseState() != RECOVERY_NOT_PAUSED ||
-      strcmp(application_name, "mppctl") == 0)
-    return;
-  const WaitLimits limits{holds_earlier_snapshot() ? kConflictLookupTimeout : kLookupTimeout,
-                          !has_privs_of_role(GetUserId(), ROLE_PG_MONITOR)};
-  call_cpp([&] { catch_up(limits); });
+  try_catch_up();
   is_search_path_suspect = lookup_invalidation_count != SharedInvalidMessageCounter;
 }
 
 void await_replay_before_query(const PlannedStmt& plan) {
   if (std::exchange(is_search_path_suspect, false)) check_search_path();
   if (!is_wait_needed()) return;
-  if (plan.relationOids != NIL) note_catalog_use();
+  // With an empty search path, a cached plan has passed no hook.
+  if (may_depend_on_user_objects(plan)) note_catalog_use();
+  // The planner may have replaced a user's function or view by its result.
+  const bool is_exempt =
+      may_depend_on_user_objects(plan) ? is_monitoring_query(plan) : is_status_query(plan);
   // Later statements of the transaction would read with this statement's snapshot.
-  if ((IsolationUsesXactSnapshot() && IsTransactionBlock()) || !is_monitoring_query(plan))
+  if ((IsolationUsesXactSnapshot() && IsTransactionBlock()) || !is_exempt) {
     call_cpp(require_replay);
+  } else if (lookup_message_time != GetCurrentStatementStartTimestamp()) {
+    try_catch_up();
+  }
 }
 
 void await_replay_before_function(Oid function_oid) {

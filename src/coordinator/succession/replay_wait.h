@@ -17,7 +17,7 @@ void request_name_lookup_hook();
 void await_replay_before_lookup();
 
 // These wait until the standby is current, and then advance the statement's snapshot. They exempt
-// monitoring queries.
+// status queries.
 void await_replay_before_query(const PlannedStmt& plan);
 void await_replay_before_function(Oid function_oid);
 void await_replay_before_utility(PlannedStmt* plan);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/session/commit_position.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/history_check.h"
@@ -214,6 +215,13 @@ void request_utility_confirmation(PlannedStmt* plan) {
       return;
     track_commit_phase(true);
     return call_cpp(prepare_two_phase_decision);
+  }
+  // These change files or another server before their commit, which must then not be refused.
+  if ((IsA(statement, DropTableSpaceStmt) || IsA(statement, CreateTableSpaceStmt) ||
+       IsA(statement, DropdbStmt) || IsA(statement, AlterDatabaseStmt) ||
+       IsA(statement, CreateSubscriptionStmt) || IsA(statement, DropSubscriptionStmt)) &&
+      synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH) {
+    call_cpp(require_commit_quorum);
   }
   // The statements and functions of a DO block request their own round.
   request_statement_round([&] {

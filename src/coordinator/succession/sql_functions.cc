@@ -75,7 +75,6 @@ bool is_command_complete(OperatorCommand command, const SharedStatus& status) {
 }
 
 const char* run_command(OperatorCommand command, std::chrono::seconds timeout) {
-  if (command == OperatorCommand::kForceAlone) get_control_state().is_minority_accepted = true;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   const absl::Cleanup withdraw_command = [] { submit_command(OperatorCommand::kNone); };
   for (; std::chrono::steady_clock::now() < deadline; wait_for_event(kPollInterval)) {

@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "common/log.h"
 #include "coordinator/cluster/session/node_requests.h"
@@ -19,6 +18,8 @@ extern "C" {
 #include "libpq/libpq-be.h"
 #include "replication/logicalworker.h"
 #include "storage/ipc.h"
+#include "storage/latch.h"
+#include "utils/wait_event.h"
 }
 
 namespace mpp {
@@ -50,8 +51,7 @@ class PositionRequests {
   PositionRequests(uint64_t position, std::span<const NodeIndex> participants)
       : position_(position), participants_(participants) {}
 
-  // Returns false if too few nodes are left. A subscription's worker cannot withhold its
-  // acknowledgement, so it waits until it is terminated.
+  // Returns false if the session gives up while too few nodes are left.
   bool await_quorum() {
     for (auto quorum_time = start_time_;; receive_replies()) {
       const bool has_timed_out = Clock::now() - start_time_ >= get_peer_timeout();
@@ -63,9 +63,13 @@ class PositionRequests {
       if (stored_count_ + replies_.size() >= required_count_ &&
           !(ProcDiePending && has_timed_out)) {
         quorum_time = Clock::now();
-      } else if (ProcDiePending ||
-                 (!IsLogicalWorker() && Clock::now() - quorum_time >= get_peer_timeout())) {
+      } else if (ProcDiePending) {
         return false;
+      } else if (Clock::now() - quorum_time >= get_peer_timeout()) {
+        if (MyProcPort != nullptr && (QueryCancelPending || has_statement_timed_out()))
+          return false;
+        // A request may have failed on a connection that still exists.
+        if (replies_.empty()) asked_connections_.clear();
       }
     }
   }
@@ -95,7 +99,10 @@ class PositionRequests {
   }
 
   void receive_replies() {
-    if (replies_.empty()) return std::this_thread::sleep_for(kHedgeDelay);
+    if (replies_.empty()) {
+      WaitLatch(nullptr, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kHedgeDelay.count(), PG_WAIT_EXTENSION);
+      return;
+    }
     try {
       wait_for_messages(kHedgeDelay);
     } catch (const Error&) {

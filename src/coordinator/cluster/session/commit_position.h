@@ -15,9 +15,9 @@ namespace mpp {
 void require_commit_quorum();
 
 // For the commit callback. Waits until enough nodes have flushed `position`, the end of a commit
-// record. `participants` are asked first. If too few nodes remain, it closes the client's
-// connection, so that the commit is not acknowledged. Does nothing unless `position` is flushed,
-// also on a required standby.
+// record. `participants` are asked first. If too few nodes remain, it waits for their return. A
+// cancel request or statement_timeout then closes the client's connection after mpp.peer_timeout.
+// Does nothing unless `position` is flushed, also on a required standby.
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept;
 
 }  // namespace mpp

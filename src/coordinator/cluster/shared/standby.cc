@@ -78,11 +78,8 @@ void set_cancel_signal_mask(int action) {
 void disconnect_cancelled_client() {
   sigset_t pending_signals;
   sigpending(&pending_signals);
-  const bool has_timed_out =
-      StatementTimeout > 0 && TimestampDifferenceExceeds(GetCurrentStatementStartTimestamp(),
-                                                         GetCurrentTimestamp(), StatementTimeout);
   if (MyProc->syncRepState == SYNC_REP_WAITING &&
-      (has_timed_out || sigismember(&pending_signals, SIGINT) == 1)) {
+      (has_statement_timed_out() || sigismember(&pending_signals, SIGINT) == 1)) {
     shutdown(MyProcPort->sock, SHUT_RDWR);
   }
 }
@@ -93,6 +90,12 @@ TimeoutId get_cancel_check_timeout() {
 }
 
 }  // namespace
+
+bool has_statement_timed_out() {
+  return StatementTimeout > 0 &&
+         TimestampDifferenceExceeds(GetCurrentStatementStartTimestamp(), GetCurrentTimestamp(),
+                                    StatementTimeout);
+}
 
 bool is_standby_configured() {
   return SyncRepStandbyNames != nullptr && SyncRepStandbyNames[0] != '\0';

@@ -39,6 +39,8 @@ Error make_standby_timeout_error();
 // Returns whether the current transaction, if it committed now, would have a commit record that is
 // flushed, also on a required standby.
 [[nodiscard]] bool is_commit_synchronous();
+// PostgreSQL disables statement_timeout before a commit. Safe in a signal handler.
+[[nodiscard]] bool has_statement_timed_out();
 // The last step before a record for which PostgreSQL waits for the standby. Until
 // finish_commit_replication(), a cancel request cannot end that wait. Once the wait has lasted for
 // mpp.peer_timeout, a cancel request or statement_timeout closes the client's connection instead.
