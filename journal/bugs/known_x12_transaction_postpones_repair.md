@@ -12,6 +12,8 @@ leader would fail the transaction, which a rebalance must not do.
 **Fix.** The stalls are gone. A shard's lock counts the holders that have outlasted the previous attempt,
 and a later attempt holds back new writers only from the moment when the last of those ends. Skipping such
 attempts instead would never let a change through between two long transactions of one session.
+This applies only to leadership transfers. A split, which an operator requests and waits for, still
+delays writers at each attempt.
 
 **Still open.** The leaderships move only when the transaction ends, which
 `idle_in_transaction_session_timeout` bounds. Moving them earlier would take a transfer of open

@@ -73,7 +73,7 @@ bool JobRunner::is_handover(const ShardJob& job) const {
 // A transaction that has outlasted the previous attempt and the delay after it will probably
 // outlast this attempt too. Holding back new writers would then only stall them.
 bool JobRunner::is_deferrable(const ShardJob& job) const {
-  return get_lock_kind(job) == ShardLockKind::kWrite && !job.is_urgent && !is_handover(job) &&
+  return job.kind == JobKind::kLeaderChange && !job.is_urgent && !is_handover(job) &&
          failures_.contains({job.kind, job.shard_id, job.node_index});
 }
 
