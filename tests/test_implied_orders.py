@@ -99,3 +99,15 @@ def test_subquery_in_the_select_list_keeps_the_order_of_windows_and_unions(oracl
     oracle.assert_same_result(
         f"SELECT row_number() OVER (), {match} > 0 FROM orders source LIMIT 5", is_ordered=True
     )
+
+
+@pytest.mark.parametrize("row_count", [2, 20000])
+@pytest.mark.parametrize("levels", ["(VALUES (3), (1), (2))", "unnest(ARRAY[3, 1, 2])"])
+def test_cross_join_proposes_the_first_value_first(oracle, levels, row_count):
+    oracle.execute(
+        f"""CREATE TABLE accounts AS SELECT generate_series(1, {row_count}) AS id;
+            ANALYZE accounts;
+            CREATE TABLE grants (id int PRIMARY KEY, level int);
+            INSERT INTO grants SELECT * FROM accounts, {levels} levels ON CONFLICT DO NOTHING"""
+    )
+    oracle.assert_same_result("SELECT level, count(*) FROM grants GROUP BY level")

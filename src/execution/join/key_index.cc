@@ -235,7 +235,9 @@ void KeyIndex::insert_into_array(uint32_t begin, uint32_t end) {
   const int64_t* keys = keys_.empty() ? nullptr : keys_[0].get_values<int64_t>();
   uint32_t inserted_count = 0;
   uint32_t combined_next_rows = kNoRow;
-  for (uint32_t row = begin; row < end; ++row) {
+  for (uint32_t index = begin; index < end; ++index) {
+    // Rows are prepended, and a cross join must emit those of VALUES or a function in their order.
+    const uint32_t row = keys == nullptr ? row_count_ - 1 - index : index;
     if (!is_row_included(row)) continue;
     const uint32_t offset = keys == nullptr ? 0 : keys[row] - min_key_;
     uint32_t& first_row = array_[ranks_ ? ranks_->get_rank(offset) : offset];
