@@ -212,6 +212,31 @@ def test_trigger_maintains_a_copy_by_key(connection, timing, statement, is_valid
     assert sorted(connection.execute("TABLE copies")) == sorted(connection.execute("TABLE t"))
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE t SET position = position - 1",
+        pytest.param(
+            """MERGE INTO t USING t s ON s.position = t.position
+                WHEN MATCHED THEN UPDATE SET position = t.position - 1, version = DEFAULT""",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a volatile action is not predicted"
+            ),
+        ),
+    ],
+    ids=["update", "volatile_merge"],
+)
+def test_chain_of_generated_keys_beside_a_trigger(connection, statement):
+    connection.execute("""
+        SET enable_mergejoin = off;
+        CREATE TABLE t (position int, version serial,
+            id text GENERATED ALWAYS AS ('p' || position::text) STORED PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 300);
+        CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER ignore_row AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION ignore_row()""")
+    assert capture_outcome(connection, statement).sqlstate is None
+
+
 def test_key_update_needs_no_temporary_file(connection):
     connection.execute(f"{PLAIN}; INSERT INTO t SELECT generate_series(1, 400000); ANALYZE t")
     connection.execute("SET temp_file_limit = '64kB'")

@@ -9,5 +9,8 @@
   them in the order of their keys' dependencies. Cost: it reads its rows twice if it assigns a key.
 - **Same mistake:** The review of SQL found key_taken_before_it_is_freed: the same for the insertions and
   deletions of a MERGE or of WITH queries, and for BEFORE triggers that write heap tables.
+- **Open:** chain_refused_beside_audit_trigger: a statement with a volatile function cannot order its rows, so
+  it may get 23505 even if the trigger is harmless. Generated keys, which had the same problem, are ordered by
+  their inputs.
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/test_key_cycles.py`.

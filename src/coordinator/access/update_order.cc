@@ -7,15 +7,39 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "catalog/partition.h"
+#include "optimizer/optimizer.h"
+#include "rewrite/rewriteHandler.h"
 }
 
 namespace mpp {
+namespace {
+
+// The source has no generated values, but rows with equal inputs have equal ones.
+std::vector<ColumnNumber> replace_generated_columns(Relation table,
+                                                    const std::vector<ColumnNumber>& columns) {
+  std::vector<ColumnNumber> inputs;
+  for (const ColumnNumber number : columns) {
+    if (TupleDescAttr(table->rd_att, number - 1)->attgenerated == '\0') {
+      inputs.push_back(number);
+      continue;
+    }
+    List* variables =
+        call_postgres([&] { return pull_var_clause(build_column_default(table, number), 0); });
+    foreach_node(Var, variable, variables) {
+      if (variable->varattno > 0) inputs.push_back(variable->varattno);
+    }
+  }
+  return inputs;
+}
+
+}  // namespace
 
 void UpdateOrder::add_table(const LockTarget& target, const Bitmapset* assigned_columns,
                             const List* slot_columns) {
   auto descriptor = std::make_shared<TableDescriptor>(*describe_table(target.relation));
   Table& table = tables_[target.relation->rd_id] = {target, descriptor};
   for (UniqueKey& key : descriptor->schema.unique_keys) {
+    key.columns = replace_generated_columns(target.relation, key.columns);
     for (const ColumnNumber number : key.columns) table.source_indexes[number] = -1;
     // A row that moves takes its key in another partition.
     if (const List* ancestors = call_postgres([&] { return get_partition_ancestors(key.key_id); }))
