@@ -355,6 +355,21 @@ def test_inlined_function_has_the_same_rows_in_each_call(events, calls):
         events.assert_same_result(f"SELECT count(*) FROM {calls.format(key)}")
 
 
+def test_function_that_is_not_planned_raises_no_error(events):
+    events.execute(
+        """CREATE TABLE archive (id int);
+           CREATE FUNCTION list_archive(int) RETURNS SETOF int STABLE LANGUAGE sql AS
+               'TABLE archive';
+           DROP TABLE archive"""
+    )
+    for query in [
+        "SELECT CASE WHEN false THEN (SELECT count(*) FROM list_archive(1)) END",
+        "WITH unused AS (SELECT * FROM list_archive(1 / 0)) SELECT 1",
+    ]:
+        events.assert_same_result(query)
+    events.assert_same_error("SELECT * FROM list_archive(1)")
+
+
 def test_function_without_arbitrary_rows_remains_inlined(events):
     events.execute(
         """CREATE FUNCTION count_events(int) RETURNS SETOF bigint STABLE LANGUAGE sql AS

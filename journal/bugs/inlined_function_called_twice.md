@@ -7,7 +7,8 @@
 - **Fix:** COPY FROM and ALTER TABLE count as enclosing statements. A function is not inlined if its rows
   of a distributed table are arbitrary, and the statement has another call that may have equal arguments.
   The filters around such a call then do not reach its scans. Calls in inlined bodies count too
-  (`nested_function_rows_differ`), for which the planner analyzes each such body once more.
+  (`nested_function_rows_differ`), for which the planner analyzes each such body once more. An error in
+  that analysis is left to PostgreSQL, which may not plan the call (`unplanned_function_is_analyzed`).
 - **Tried:** Sorting the whole rows of the inlined scans. The review found that this made counts read all
   columns (`inlined_aggregate_reads_all_columns`), and that a call which is not inlined has another order
   (`inlined_and_called_function_differ`).

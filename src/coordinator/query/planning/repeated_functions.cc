@@ -3,13 +3,19 @@
 #include <algorithm>
 #include <vector>
 
+#include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/postgres_tree.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
+#include "access/htup_details.h"
+#include "catalog/pg_language_d.h"
+#include "catalog/pg_proc.h"
 #include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -36,13 +42,36 @@ bool is_user_set_function(Node* node) {
          as<FuncExpr>(node)->funcid >= FirstNormalObjectId;
 }
 
-// Returns null unless PostgreSQL would inline the function of `entry`.
-Query* get_inlined_body(const RangeTblEntry* entry) {
-  PlannerGlobal global{.type = T_PlannerGlobal};
-  PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
-  RangeTblEntry* copy = copy_node(entry);
-  copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
-  return inline_set_returning_function(&root, copy);
+bool is_stable_sql_function(Oid function_oid) {
+  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  const bool result =
+      function->prolang == SQLlanguageId && function->provolatile != PROVOLATILE_VOLATILE;
+  ReleaseSysCache(tuple);
+  return result;
+}
+
+// Returns null unless PostgreSQL would inline `call`, the function of `entry`. Its planner may not
+// reach the entry, and therefore decides whether the errors of the body and arguments are raised.
+// Throws PostgresError.
+Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call) {
+  if (!call_postgres([&] { return is_stable_sql_function(call.funcid); })) return nullptr;
+  Query* body = nullptr;
+  try {
+    run_in_subtransaction([&] {
+      body = call_postgres([&] {
+        PlannerGlobal global{.type = T_PlannerGlobal};
+        PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
+        RangeTblEntry* copy = copy_node(entry);
+        copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
+        return inline_set_returning_function(&root, copy);
+      });
+    });
+  } catch (const Error& error) {
+    if (!is_evaluation_error(error)) throw;
+  }
+  return body;
 }
 
 // Searches a statement and the bodies that it would inline. Methods throw PostgresError.
@@ -79,7 +108,7 @@ class CallSearch {
     if (!is_user_set_function(as_node(call)) ||
         std::ranges::count(enclosing_oids_, call->funcid) > 0)
       return false;
-    Query* body = call_postgres([&] { return get_inlined_body(entry); });
+    Query* body = find_inlined_body(entry, *call);
     if (body == nullptr) return false;
     enclosing_oids_.push_back(call->funcid);
     const bool is_distributed =
