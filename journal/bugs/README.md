@@ -13,12 +13,15 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
 - [A backup filled its node's disk](backup_fills_node_disk.md)
+- [A resumed backup on the nodes shared its files with a killed one](backup_on_nodes_beside_orphan.md)
 - [A resumed backup raced with the first one's pg_basebackup](backup_resumed_beside_orphan.md)
+- [A backup made later leader changes stall all writers](backup_stalls_writers.md)
 - [A restore wrote to the original's tablespace](backup_tablespace_race.md)
 - [A backup lacked shards of its own map](backup_unpublished_split.md)
 - [One faulty replica failed or hung every backup](backup_with_faulty_replica.md)
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
+- [A bulk UPDATE computed unaffected generated columns again](bulk_update_recomputes_generated.md)
 - [A cascade after a rewrite deleted a later row](cascade_after_own_rewrite.md)
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
@@ -35,21 +38,26 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [count(*) with a FILTER counted distinct operands](count_rows_coordinator_filter.md)
 - [mppctl misjudged the servers after an unusual promotion](crash_during_promotion.md)
 - [A password file stayed readable](credential_files_stay_readable.md)
+- [A cross join reversed the rows of VALUES](cross_join_order_in_do_nothing.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
+- [A cursor failed after its view was dropped](cursor_after_drop_view.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
+- [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
-- [A damaged small segment makes its whole node unusable](damaged_small_segment.md)
+- [A damaged small segment made its whole node unusable](damaged_small_segment.md)
 - [Functions without a collation used the nodes' locale](database_locale.md)
 - [A deferrable key was accepted and checked at once](deferrable_using_index.md)
 - [A source that locks rows was evaluated twice](deferred_row_locking_source.md)
 - [Autovacuum leaked the rows of an orphaned temporary table](deferred_temporary_storage.md)
 - [A cursor had the privileges of the role that fetched from it](definer_cursor_refused.md)
+- [DETACH PARTITION failed for a table with two referencing tables](detach_with_two_foreign_keys.md)
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [A dump with two wide values in a row did not restore](dump_long_line.md)
 - [A duplicate key was described with another role's privileges](duplicate_key_detail_role.md)
 - [A node list that a resize had replaced was ignored for ever](earlier_node_list_ignored.md)
 - [SET ACCESS METHOD bypassed the refusal of ON COMMIT DELETE ROWS](emptied_table_becomes_distributed.md)
+- [A coordinator without its volume acknowledged commits](empty_coordinator_accepts_commits.md)
 - [An empty coordinator was created beside used data nodes](empty_coordinator_beside_data_nodes.md)
 - [A vote without writes stayed prepared for ever](empty_vote_stays_prepared.md)
 - [Nested enum comparisons took gigabytes](enum_comparison_memory.md)
@@ -76,8 +84,11 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An expression index gave old and new rows different keys](index_search_path.md)
 - [A temporary domain received hidden rows](index_temporary_type.md)
 - [A subscription's initial copy stopped all cleanup](initial_copy_blocks_cleanup.md)
+- [A stable function had several results if it was inlined, or in COPY](inlined_function_called_twice.md)
 - [An INSERT lost the order of its source](insert_returning_function_order.md)
 - [An old disk was accepted after a run with mpp.role=none](inspected_old_disk_is_accepted.md)
+- [A damaged file was not repaired from a node that was being drained](intact_file_is_never_used.md)
+- [ON UPDATE CASCADE moved rows to another parent](key_chain_cascades_twice.md)
 - [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
 - [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
 - [An old coordinator disk overwrote the standby's WAL](known_old_disk_overwrites_standby.md)
@@ -85,43 +96,53 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A planned stop took the last synchronized replica of a shard](known_x12_stop_takes_last_replica.md)
 - [An open writing transaction keeps a returned node from leading its shards (open)](known_x12_transaction_postpones_repair.md)
 - [A speculative error was reported after 64 MB of result](known_x14_error_after_large_result.md)
-- [A failed export can leave files of two snapshots](known_x21_export_mixes_versions.md)
+- [A failed export could leave files of two snapshots](known_x21_export_mixes_versions.md)
 - [An eviction left shards with one copy](known_x2_slow_node_then_lost_disk.md)
 - [COMMIT ignored a cancel while the standby was lost](known_x6_commit_ignores_cancel.md)
 - [A server exited when redo filled its disk](known_x8_redo_on_full_disk.md)
 - [A paused session stopped all cleanup](known_x9_paused_session_stops_cleanup.md)
 - [A large PostgreSQL source lost its order](large_source_order_with_subquery.md)
+- [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
+- [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
 - [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
 - [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
 - [mode() counted each spelling of a citext value](mode_of_citext.md)
 - [Running nodes kept a moved node's old address](moved_node_unreachable_by_peers.md)
 - [mppctl ran other roles' functions as the superuser](mppctl_search_path.md)
-- [A long computation in a nested PL/pgSQL call stops cleanup](nested_computation_stops_cleanup.md)
+- [A long computation in a nested PL/pgSQL call stopped cleanup](nested_computation_stops_cleanup.md)
 - [A nested function was translated for its first search path only](nested_function_search_path.md)
 - [ON_NODES used an outdated node list](node_count_after_shrink.md)
 - [A volatile function was not called for rows that OFFSET skips](offset_evaluates_skipped_rows.md)
-- [An old disk can lack a commit from an outage of most data nodes](old_disk_after_node_outage.md)
+- [An old disk could lack a commit from an outage of most data nodes](old_disk_after_node_outage.md)
+- [An old coordinator disk asked only nodes that had left the map](old_disk_after_sequential_node_losses.md)
+- [A data node with an empty disk confirmed an old coordinator disk](old_disk_confirmed_by_empty_node.md)
 - [An old disk from a time without the standby kept serving](old_disk_from_before_attachment.md)
 - [An old coordinator disk won a detachment](old_disk_started_twice.md)
+- [An old disk can win a tied election](old_disk_wins_tied_election.md)
 - [A standby that had followed an old disk stopped the current one](old_disk_with_old_standby.md)
 - [An old coordinator disk served from a stale replica](old_disk_with_stale_replica.md)
+- [An old standby won the election with the WAL of an old coordinator](old_standby_is_elected_through_old_coordinator.md)
+- [A standby with an old disk never caught up](old_standby_never_catches_up.md)
 - [ON_NODES inputs with different line ends failed](on_nodes_mixed_line_ends.md)
 - [An unreadable base failed a backup](on_nodes_with_central_base.md)
 - [An open cursor let a session pass admission](open_cursor_bypasses_admission.md)
 - [Many cursors of one snapshot stopped all cleanup](open_cursors_stop_cleanup.md)
 - [A subquery in the select list lost the order of a window or of UNION ALL](order_below_scalar_subquery.md)
 - [A transaction's own rewrite changed its snapshots](own_rewrite_changes_snapshot.md)
+- [pg_prewarm and pg_visibility reported corruption](page_functions_report_corruption.md)
 - [Parallel apply deadlocked on every attempt](parallel_apply_deadlock_loop.md)
 - [A parallel restore omitted unique indexes](parallel_restore_drops_unique_index.md)
 - [A parallel worker refused to read after a write](parallel_worker_after_write.md)
+- [A query with a parameter locked all partitions](parameter_locks_other_partitions.md)
 - [A partition got its table's generated value](partition_generation_expression.md)
 - [A partition among the data nodes left shards on both sides](partition_leaves_shards_on_both_sides.md)
 - [A partition ignored the policy of its parent](partition_statistics_visible.md)
+- [A statement that waited for an exchange of tables read neither](partition_swap_loses_rows.md)
 - [Loads skipped a trigger that only the partition enabled](partition_trigger_enabled_separately.md)
 - [A load into many partitions exceeds the write buffer](partitioned_load_memory.md)
-- [A series is expanded although only its first rows are read](partly_read_series.md)
+- [A series was expanded although only its first rows were read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
 - [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
 - [An extension's settings did not reach the nodes](pgcrypto_builtin_crypto_setting.md)
@@ -134,12 +155,14 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A program that waits for all its children never ended](program_watchdog.md)
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
 - [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
+- [A promotion brought back a data node's old address](promotion_reverts_node_address.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [A refused coordinator kept the data nodes](refused_coordinator_keeps_nodes.md)
 - [Alternations of letters matched the Kelvin sign](regex_alternation_case_folding.md)
 - [A half-dropped unique index was not enforced](reindex_invalid_unique_index.md)
+- [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
 - [A removed node that ran again displaced its successor](replaced_node_returns.md)
 - [INSERT ... SELECT stored rows twice](replanned_insert_duplicates_rows.md)
@@ -152,6 +175,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A resize onto several hosts kept one copy](resize_to_several_hosts_one_copy.md)
 - [A query failed with 54M02 instead of restarting](restart_after_large_result.md)
 - [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
+- [A restore failed on a setting that --set had replaced](restore_ignores_set_option.md)
+- [A backup with an in-place tablespace could not be restored](restore_in_place_tablespace.md)
 - [A killed restore could be neither repeated nor started](restore_interrupted_in_initdb.md)
 - [A restored node stayed drained](restore_keeps_drained_node.md)
 - [A restore lost a foreign key between unlogged tables](restore_loses_unlogged_foreign_key.md)
@@ -162,10 +187,11 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
 - [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
 - [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
+- [A scalar subquery with two rows had no error below a LIMIT](scalar_subquery_second_row.md)
 - [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
 - [--set was lost at the next start --config](set_option_lost_with_config.md)
 - [mpp.shards showed sizes that other views hide](shard_sizes_visible.md)
-- [The size functions report one page outside a planned query](size_function_outside_plans.md)
+- [The size functions reported one page outside a planned query](size_function_outside_plans.md)
 - [The size functions ignored REVOKE](size_functions_ignore_revoke.md)
 - [The size functions reported one page in functions and defaults](size_functions_not_redirected.md)
 - [DO NOTHING waited for an UPDATE that a trigger had skipped](skipped_update_blocks_upsert.md)
@@ -177,17 +203,20 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [After a split, an UPDATE took concurrently updated rows for deleted](split_loses_update.md)
 - [A CHECK with a stable expression was not enforced](stable_check_not_enforced.md)
 - [A CTE with a stable function was computed twice](stable_function_in_copied_plan.md)
+- [A stable function pruned partitions by another row than it filtered by](stable_function_prunes_other_partition.md)
 - [A stable function failed for a row that it did not read](stable_into_unreached_error.md)
 - [A lateral subquery with LIMIT lost its order in a stable function](stable_lateral_top_n.md)
 - [A stable function returned the least element instead of the first](stable_limit_set_function.md)
 - [A stable function with LIMIT was two sources](stable_source_evaluated_twice.md)
-- [A join in a branch of UNION ALL is sorted by value in a stable function](stable_union_branch_order.md)
+- [A join in a branch of UNION ALL was sorted by value in a stable function](stable_union_branch_order.md)
+- [A stable function's aggregates and whole results differed between calls](stable_whole_result_order.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
+- [A standby could not be created in a path with a colon](standby_path_with_colon.md)
 - [A query on the standby delayed its promotion](standby_query_delays_promotion.md)
-- [A query on the standby can miss an acknowledged commit](standby_reads_are_stale.md)
+- [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
@@ -200,7 +229,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
 - [A two-phase subscription stalled at its first prepared transaction](two_phase_subscription_stalls.md)
-- [One call that cannot be interrupted blocks other queries](uninterruptible_call_blocks_queries.md)
+- [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
 - [A sequence that had become logged repeated 32 values](unlogged_sequence_repeats.md)
 - [The sequence of an unlogged table started again](unlogged_table_sequence.md)
@@ -210,11 +239,15 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A window without keys interleaved its runs](unordered_window_many_runs.md)
 - [An unreached function failed if none of its columns was read](unreached_source_without_columns.md)
 - [A function ran although the query did not reach it](unreached_volatile_function.md)
-- [An UPDATE can exchange two keys (open)](update_exchanges_keys.md)
+- [A leader that could not create segment files was never replaced](unwritable_leader_is_never_replaced.md)
+- [An UPDATE could exchange two keys](update_exchanges_keys.md)
 - [A SET expression missed the effect of an earlier one](update_join_stable_target.md)
 - [A bulk UPDATE skipped a foreign key whose insert trigger was disabled](update_with_disabled_insert_trigger.md)
 - [The upgrade did not use the mirror of a lost node](upgrade_after_machine_replacement.md)
+- [The upgrade moved a sequence back](upgrade_moves_sequence_back.md)
 - [An upgrade hashed for the configured node count](upgrade_other_node_count.md)
+- [The upgrade from 0.1.0 made mpp.nodes public again](upgrade_restores_revoked_view.md)
+- [An upgrading start gave misleading errors](upgrade_start_messages.md)
 - [A premature start made the upgrade impossible](upgrade_started_before_stop.md)
 - [The update from 0.2.0 could wait for ever, or block a new standby](upgrade_waits_without_timeout.md)
 - [An upsert ignored a CHECK that only its partition enforced](upsert_check_enforced_on_partition.md)
@@ -236,6 +269,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Windows with equal keys ordered their peers differently](windows_share_peer_order.md)
 - [VACUUM could not end the stop limit of transaction ids](wraparound_limit_is_permanent.md)
 - [The protection of transaction ids recursed in a warning](wraparound_warning_panics.md)
+- [A writer waited 30 s for a leader whose disk hung, although another had taken over](writer_waits_for_hanging_disk.md)
 - [pg_xact_status described another transaction](xact_status_of_reused_id.md)
 - [A cut-off coordinator reported a lost commit as committed](xact_status_reports_lost_commit.md)
 - [A zeroed page of the record table removed rows from both copies](zeroed_record_page.md)
+- [A restart during a partition between zones left shards on both sides](zone_cut_with_restart.md)
