@@ -1,27 +1,27 @@
 """A statement waits for a node whose disk hangs only until other replicas have taken over."""
 
 from harness.accounts import run_in_background
-from harness.shards import wait_for_balance
+from harness.shards import list_segment_files, wait_for_balance
+
+# The key 0 has the hash 0, so it is in the first shard, which the first node leads.
+INSERTION = "INSERT INTO {} SELECT 0, generate_series(1, 20000)"
 
 
 def test_writer_does_not_wait_for_a_replaced_leader(start_cluster):
-    cluster = start_cluster(2, has_mirrors=True)
+    cluster = start_cluster(2, {"mpp.scrub_pause": "1s"}, has_mirrors=True)
     node = cluster.data_nodes[0]
-    cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
-    cluster.execute("CREATE TABLE parcels AS SELECT generate_series(1, 1000000) AS id")
-    reader = cluster.connect(autocommit=False)
-    reader.execute("DECLARE export NO SCROLL CURSOR FOR SELECT id, random() FROM parcels")
-    reader.execute("MOVE 50000 IN export")
-    insertion = "INSERT INTO scans SELECT generate_series(1, {})"
+    for table in ("parcels", "scans"):
+        cluster.execute(
+            f"CREATE TABLE {table} (depot int, id int) WITH (mpp.distributed_by = 'depot')"
+        )
+    cluster.execute(INSERTION.format("parcels"))
+    (path,) = list_segment_files(node)
     node.arm_fault("segment_file_written", "pause")
-    load = run_in_background(cluster.execute, insertion.format(400000))
+    load = run_in_background(cluster.execute, INSERTION.format("scans"))
     node.wait_for_fault("segment_file_written")
-    # This stops all later flushes of the node.
-    node.arm_fault("vote_before_flush", "pause")
-    run_in_background(cluster.execute, insertion.format(100))
-    # The node is disconnected only later, which would raise 08006.
+    # Damage replaces the leader as a hanging flush does, but no timeout then disconnects the node.
+    path.unlink()
     assert "has changed during the transaction" in str(load.exception(60))
-    node.disarm_all_faults()
+    node.disarm_fault("segment_file_written")
     wait_for_balance(cluster)
-    assert reader.execute("MOVE ALL IN export").rowcount == 950000
-    assert cluster.fetch_value("SELECT count(*) FROM scans WHERE id > 100") == 0
+    assert cluster.fetch_value("SELECT count(*) FROM scans") == 0

@@ -12,7 +12,8 @@ INSERTION = "INSERT INTO scans SELECT generate_series(1, 1000)"
 
 def test_writers_pass_the_attempts_that_an_open_transaction_outlasts(start_cluster):
     # The attempts to replace a slow leader hold back writers in any case.
-    cluster = start_cluster(2, {"mpp.slow_flush_latency": 0}, has_mirrors=True)
+    settings = {"mpp.slow_flush_latency": 0, "mpp.peer_timeout": "60s"}
+    cluster = start_cluster(2, settings, has_mirrors=True)
     node = cluster.data_nodes[0]
     cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
     cluster.stop(node)
