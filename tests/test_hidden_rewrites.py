@@ -511,3 +511,11 @@ def test_later_key_to_an_unlogged_table_with_a_cursor(oracle):
         CREATE UNLOGGED TABLE c (id int PRIMARY KEY) USING heap""")
     oracle.execute("BEGIN; DECLARE entries CURSOR FOR TABLE c")
     oracle.assert_same_result("ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite refuses every open scan")
+def test_attachment_adds_a_key_beside_a_cursor(oracle):
+    create_attachable_table(oracle)
+    oracle.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part")
+    oracle.assert_same_result(ATTACHMENT)
+    oracle.assert_same_result("FETCH ALL parts")

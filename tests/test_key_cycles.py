@@ -241,3 +241,10 @@ def test_key_update_needs_no_temporary_file(connection):
     connection.execute(f"{PLAIN}; INSERT INTO t SELECT generate_series(1, 400000); ANALYZE t")
     connection.execute("SET temp_file_limit = '64kB'")
     assert connection.execute("UPDATE t SET id = -id").rowcount == 400000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chain spans several batches")
+def test_long_chain_on_the_coordinator(oracle):
+    oracle.execute(f"""SET mpp.bulk_modification_rows = -1; {PLAIN};
+        INSERT INTO t SELECT generate_series(1, 100000)""")
+    oracle.assert_same_result("UPDATE t SET id = id - 1")

@@ -333,3 +333,24 @@ def test_upsert_is_not_overtaken_by_later_updates(start_cluster, action):
         holder.execute("COMMIT")
         upsert.result()
     assert commit_count < 40
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a recheck stops at the first own change"
+)
+def test_recheck_finds_a_change_by_a_function_of_the_statement(connect):
+    holder, connection = connect(), connect()
+    holder.execute(f"""{COUNTERS};
+        CREATE FUNCTION change_counter() RETURNS void LANGUAGE sql AS
+            'UPDATE counters SET total = 3 WHERE id = 1'""")
+    holder.execute("BEGIN; UPDATE counters SET total = 1 WHERE id = 1")
+    with ThreadPoolExecutor(1) as executor:
+        update = executor.submit(
+            connection.execute,
+            """WITH changed AS (
+                UPDATE counters SET total = 2 WHERE id = 1 RETURNING change_counter())
+            UPDATE counters SET total = 4 FROM changed""",
+        )
+        wait_until_blocked(connect(), connection)
+        holder.execute("COMMIT")
+        assert isinstance(update.exception(), psycopg.errors.TriggeredDataChangeViolation)

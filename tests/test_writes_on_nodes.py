@@ -287,3 +287,16 @@ def test_inputs_on_the_nodes_have_their_own_line_ends(connection, options):
         connection.execute(f"COPY t FROM PROGRAM '{program}' ({options}, ON_NODES)").rowcount == 300
     )
     assert connection.execute("SELECT sum(id) FROM t").fetchone() == (3 * 5050,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the values precede the routing")
+def test_row_that_stays_in_its_partition_keeps_its_generated_column(oracle):
+    function = "OR REPLACE FUNCTION compute_tax(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 +"
+    oracle.execute(f"""{FORCE_NODES};
+        CREATE {function} 1;
+        CREATE TABLE t (id int, price int, tax int GENERATED ALWAYS AS (compute_tax(price)) STORED)
+            PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (1000);
+        INSERT INTO t SELECT n, n FROM generate_series(1, 300) n;
+        CREATE {function} 2""")
+    oracle.assert_same_result("UPDATE t SET id = id + 1 RETURNING *")

@@ -11,5 +11,6 @@
   row that is yet to be inserted, and a postponed rewrite would leave the new key unenforced.
 - **Same mistake:** The event of a row that has moved between partitions belongs to their parent, so a new
   key on the partition did not notice it.
-- **Limit:** An open cursor on the table gets ALTER TABLE's error 55006.
+- **Open:** An open cursor on the table gets ALTER TABLE's error 55006, where PostgreSQL has none. A locking
+  cursor would name rows of the old storage, and the rewrite cannot tell which scans hold the table open.
 - **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.

@@ -6,4 +6,6 @@
 - **Cause:** The change query evaluated every generation expression for every new version.
 - **Fix:** It keeps the old value unless the statement assigns one of the expression's inputs, or a column
   of the partition key, for which PostgreSQL computes the values of the rows that move.
+- **Open:** With an assigned partition key, the rows that stay are also computed again. The change query
+  evaluates the values before the plan routes the rows.
 - **Test:** `tests/test_writes_on_nodes.py`.

@@ -14,4 +14,6 @@
   its value and of its index's OID, so values near two such OIDs formed cycles. It now has a 128-bit hash of both.
   It also found key_update_needs_temporary_files: a spill that exceeds `temp_file_limit` failed the statement.
   The search for cycles now ends there.
+- **Open:** A chain that exceeds one batch of the session, or the nodes' write buffers, gets 23505 even if it
+  succeeds in a heap's order. Only the rows of tables with triggers are ordered by their keys.
 - **Test:** `tests/test_key_cycles.py`.
