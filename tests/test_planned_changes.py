@@ -10,7 +10,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import run_in_background
 from harness.cluster import run_mppctl
-from harness.hosts import Hosts
+from harness.manual_hosts import ManualHosts
 from harness.shards import list_shards, wait_for_removal
 
 ROW_COUNT = 400000
@@ -225,7 +225,7 @@ def test_configuration_can_return_to_the_list_that_a_resize_has_replaced(
 
 
 def test_promotion_reverts_node_address(tmp_path):
-    with Hosts(tmp_path / "hosts", node_count=3) as hosts:
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
         hosts.set_data_nodes(2)
         hosts.start()
         hosts.execute("CREATE TABLE parcels AS SELECT generate_series(1, 100) AS id")
@@ -240,6 +240,29 @@ def test_promotion_reverts_node_address(tmp_path):
         wait_until(lambda: hosts.execute("TABLE mpp.balance"))
         assert hosts.execute(query) == [(old_port + 2,)]
         assert hosts.execute("SELECT count(*) FROM parcels") == [(100,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the acting coordinator is told of an edit"
+)
+def test_node_list_edited_back_on_the_standby_applies(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
+        hosts.set_data_nodes(3)
+        hosts.start()
+        node = hosts.data_nodes[2]
+        for server in (hosts.coordinator, hosts.standby, node):
+            hosts.run("stop", server)
+        hosts.edit_config(f"port = {node.port}", f"port = {node.port + 2}")
+        hosts.start()
+        hosts.coordinator.kill()
+        hosts.run("stop", hosts.standby)
+        hosts.edit_config(f"port = {node.port + 2}", f"port = {node.port}")
+        hosts.run("start", hosts.standby)
+        hosts.promote()
+        wait_until(lambda: hosts.execute("TABLE mpp.balance"))
+        assert hosts.execute("SELECT port FROM mpp.nodes WHERE name = 'data2'") == [
+            (node.port + 1,)
+        ]
 
 
 def test_outdated_node_list_does_not_undo_a_resize(start_cluster):
