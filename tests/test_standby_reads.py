@@ -1,6 +1,7 @@
 """A statement on the standby sees every commit that was acknowledged before it, or fails."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -179,6 +180,28 @@ def test_worker_of_a_dump_starts_while_its_leader_blocks_the_replay(hosts, reade
         worker.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         worker.execute(f"SET TRANSACTION SNAPSHOT '{snapshot}'")
         assert fetch_value(worker, VALUE) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lookup does not wait for long")
+def test_stalled_standby_reports_no_new_table_as_missing(hosts, reader):
+    reader.execute("SET statement_timeout = '10s'")
+    with hosts.standby.pause("startup"):
+        hosts.execute("CREATE TABLE newer_table (id int) USING heap")
+        with pytest.raises(psycopg.Error) as error:
+            reader.execute("TABLE newer_table")
+    assert not isinstance(error.value, psycopg.errors.UndefinedTable)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a status query")
+def test_stalled_standby_gives_a_monitor_no_old_function_result(hosts, reader):
+    function = "CREATE OR REPLACE FUNCTION get_limit() RETURNS int IMMUTABLE RETURN {}"
+    hosts.execute(function.format(1))
+    wait_for_replay(hosts)
+    reader.execute("SET statement_timeout = '10s'")
+    reader.execute("SELECT get_limit()", prepare=True)
+    with hosts.standby.pause("startup"), suppress(psycopg.OperationalError):
+        hosts.execute(function.format(2))
+        assert fetch_value(reader, "SELECT get_limit()", prepare=True) == 2
 
 
 def test_standby_answers_only_while_it_is_known_to_be_current(tmp_path):

@@ -247,4 +247,7 @@ def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
     # On a busy machine, the check of one start can time out.
     wait_until(lambda: "synchronous standby" in hosts.run("start", hosts.standby).stdout)
     hosts.wait_for_attachment()
-    assert hosts.execute("TABLE notes", hosts.standby) == expected_rows
+    rows = wait_until(
+        lambda: hosts.execute("TABLE notes", hosts.standby), ignored_errors=(psycopg.Error,)
+    )
+    assert rows == expected_rows

@@ -229,7 +229,8 @@ class SuccessionWorker final : SuccessionEnvironment {
     // know a commit, and a standby's positions may come from the WAL of an old disk.
     if (role != previous_role &&
         (previous_role == SuccessionRole::kPrimary || previous_role == SuccessionRole::kStandby)) {
-      observation.command == OperatorCommand::kForceAlone ? confirm_history() : note_won_election();
+      observation.command == OperatorCommand::kForceAlone ? confirm_history()
+                                                          : allow_half_of_nodes();
     }
     status.wal_position = wal_position;
     if (role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();

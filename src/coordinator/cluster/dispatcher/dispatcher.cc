@@ -99,6 +99,8 @@ void run_dispatcher() {
   call_postgres([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
   remove_start_positions(StartKind::kFirstUnreplicated);
+  // Format version 1 stored no commit positions on the nodes, so only the standby can tell more.
+  if (layout.is_upgrade_pending && is_standby_required()) allow_half_of_nodes();
   publish_shard_map(layout.map, layout.nodes);
   release_all_exclusive_shard_locks();
   ++get_shared_state().dispatcher_start_count;

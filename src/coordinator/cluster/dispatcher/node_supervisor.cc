@@ -188,7 +188,7 @@ void NodeSupervisor::run_deferred_activations() {
     const size_t consent_count = std::ranges::count_if(
         listed_nodes, [&](NodeIndex index) { return nodes_[index].has_accepted_disk; });
     const bool is_half_enough =
-        has_won_election() && std::chrono::steady_clock::now() >= objection_deadline_;
+        is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= objection_deadline_;
     if (2 * consent_count + (is_half_enough ? 1 : 0) > listed_nodes.size() ||
         std::ranges::all_of(listed_nodes,
                             [&](NodeIndex index) { return nodes_[index].has_answered; }))

@@ -15,7 +15,7 @@ namespace {
 
 struct HistoryCheck {
   std::atomic<HistoryState> state = HistoryState::kUnconfirmed;
-  std::atomic<bool> has_won_election = false;
+  std::atomic<bool> is_half_of_nodes_allowed = false;
   // Null-terminated, and constant once the state is kOutdated.
   std::array<char, 320> rejection{};
 };
@@ -54,9 +54,9 @@ void revoke_history_confirmation() {
   check->state.compare_exchange_strong(expected, HistoryState::kUnconfirmed);
 }
 
-void note_won_election() { check->has_won_election = true; }
+void allow_half_of_nodes() { check->is_half_of_nodes_allowed = true; }
 
-bool has_won_election() { return check->has_won_election; }
+bool is_half_of_nodes_allowed() { return check->is_half_of_nodes_allowed; }
 
 void reject_history(std::string_view reason) {
   if (check->state == HistoryState::kOutdated) return;

@@ -18,10 +18,10 @@ HistoryState get_history_state();
 void confirm_history();
 // Undoes the confirmation of a new coordinator, which needed no data node.
 void revoke_history_confirmation();
-// Whether this server has won an election since its start. Half of the data nodes can decide that,
-// so half of them then suffice to confirm its disk.
-void note_won_election();
-bool has_won_election();
+// Lets half of the data nodes confirm the disk, as after an election, which half of them can
+// decide.
+void allow_half_of_nodes();
+bool is_half_of_nodes_allowed();
 // For the dispatcher's network thread.
 void reject_history(std::string_view reason);
 std::string_view get_history_rejection();
