@@ -1,5 +1,7 @@
 """Plans, errors, index checks and views show a role no value that it could not select."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -212,6 +214,20 @@ def test_size_function_outside_plans(connection, name):
         "SELECT size, altered FROM history",
     ]:
         assert min(connection.execute(statement).fetchone()) > 1_000_000, statement
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checks name different functions")
+def test_check_with_a_size_function_from_before_the_extension(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE DATABASE legacy TEMPLATE template0")
+    connection = cluster.connect(dbname="legacy")
+    columns = "(id int, CONSTRAINT quota CHECK (pg_table_size('pg_am') > 0))"
+    connection.execute(f"CREATE TABLE events {columns} PARTITION BY LIST (id) USING heap")
+    connection.execute("CREATE EXTENSION IF NOT EXISTS pg_mpp")
+    connection.execute(f"CREATE TABLE late_events {columns} USING heap")
+    with contextlib.suppress(psycopg.errors.DatatypeMismatch):
+        connection.execute("ALTER TABLE events ATTACH PARTITION late_events DEFAULT")
+    assert connection.execute("SELECT count(*) FROM pg_inherits").fetchone() == (1,)
 
 
 def test_users_size_function_is_not_redirected(connection):

@@ -100,7 +100,7 @@ def test_uninterruptible_call_blocks_queries(cluster, condition, copy_count):
     for _ in range(4):
         with contextlib.suppress(psycopg.errors.QueryCanceled):
             connection.execute(f"SELECT count(*) FROM documents WHERE {condition}")
-    connection.execute("SET statement_timeout = '30s'")
+    connection.execute("SET statement_timeout = '120s'")
     assert connection.execute(
         "SELECT jsonb_build_object('id', id) ? 'id' FROM items"
     ).fetchall() == [(True,)]

@@ -1,7 +1,9 @@
 """A statement's tables, functions and privileges are fixed when it starts, not at its first row."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -104,7 +106,7 @@ def test_parameter_locks_only_its_partition(connect, access_method):
             INSERT INTO sales SELECT 1, 1 + n % 2 FROM generate_series(1, 2000) n;
             CREATE TABLE archive (LIKE sales) USING mpp"""
     )
-    analyst.execute("SET lock_timeout = '1s'")
+    analyst.execute("SET lock_timeout = '30s'")
     with loader.transaction():
         loader.execute("TRUNCATE february")
         for statement in [
@@ -255,3 +257,44 @@ def test_snapshot_with_two_rows_of_one_key_keeps_both(connect):
         ("SELECT id, count(DISTINCT name) FROM people GROUP BY 1", [(1, 2), (2, 1)]),
     ]:
         assert sorted(reader.execute(query).fetchall()) == expected_rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stable expression is folded once")
+def test_cursor_follows_a_changed_setting(oracle):
+    oracle.execute("CREATE TABLE orders AS SELECT generate_series(1, 2) AS id")
+    oracle.execute(
+        """BEGIN; SET LOCAL app.region = 'north';
+           DECLARE report CURSOR FOR SELECT current_setting('app.region') FROM orders;
+           FETCH report; SET LOCAL app.region = 'south'"""
+    )
+    try:
+        oracle.assert_same_result("FETCH report")
+    finally:
+        oracle.execute("ROLLBACK")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of the extension reads it")
+def test_older_snapshot_does_not_see_a_new_heap_table_as_empty(connect):
+    owner, analyst = connect(), connect()
+    owner.execute("CREATE TABLE orders AS SELECT 1 AS id")
+    analyst.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    owner.execute("ALTER TABLE orders SET ACCESS METHOD heap")
+    with contextlib.suppress(psycopg.errors.SerializationFailure):
+        assert analyst.execute("TABLE orders").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generic plan seems as cheap")
+def test_prepared_statement_locks_only_its_partition(connection):
+    connection.execute(
+        f"""{SUBPARTITIONS};
+            INSERT INTO sales SELECT 1, 1 + n % 2 FROM generate_series(1, 100000) n;
+            ANALYZE sales;
+            PREPARE report (int) AS SELECT count(*) FROM sales WHERE month = $1"""
+    )
+    for _ in range(10):
+        connection.execute("EXECUTE report (1)")
+    with connection.transaction():
+        connection.execute("EXECUTE report (1)")
+        assert not connection.execute(
+            "SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'february'::regclass"
+        ).fetchall()

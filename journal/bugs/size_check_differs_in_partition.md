@@ -1,0 +1,9 @@
+# An older CHECK with a size function differs from the same text
+
+- **Found by:** The independent review of the fix for `size_function_outside_plans`, which introduced it.
+- **Symptom:** ATTACH PARTITION refuses a table whose CHECK has the text of its parent's, if that was stored
+  by release 0.2.0 or before the extension was installed.
+- **Cause:** Only the newer one names the function in schema `mpp`.
+- **Fix:** Open; add the older constraint again. Undoing the fix would leave such checks silently wrong.
+- **Test:** The expected failure `test_check_with_a_size_function_from_before_the_extension` in
+  `tests/test_hidden_values.py`.
