@@ -229,9 +229,11 @@ def test_trigger_maintains_a_copy_by_key(connection, timing, statement, is_valid
 def test_chain_of_generated_keys_beside_a_trigger(connection, statement):
     connection.execute("""
         SET enable_mergejoin = off;
-        CREATE TABLE t (position int, version serial,
-            id text GENERATED ALWAYS AS ('p' || position::text) STORED PRIMARY KEY);
-        INSERT INTO t SELECT generate_series(1, 300);
+        CREATE TABLE t (position int, version serial, is_default bool DEFAULT false,
+            marker int GENERATED ALWAYS AS (CASE WHEN is_default THEN 1 END) STORED UNIQUE,
+            id text GENERATED ALWAYS AS ('p' || position::text) STORED PRIMARY KEY)
+            WITH (mpp.replicated);
+        INSERT INTO t SELECT n * 7 % 300 FROM generate_series(0, 299) n;
         CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
         CREATE TRIGGER ignore_row AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION ignore_row()""")
     assert capture_outcome(connection, statement).sqlstate is None

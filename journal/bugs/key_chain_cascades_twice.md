@@ -11,6 +11,7 @@
   deletions of a MERGE or of WITH queries, and for BEFORE triggers that write heap tables.
 - **Open:** chain_refused_beside_audit_trigger: a statement with a volatile function cannot order its rows, so
   it may get 23505 even if the trigger is harmless. Generated keys, which had the same problem, are ordered by
-  their inputs.
+  their inputs, which misses equal keys from different inputs. An unassigned generated key is ignored, because
+  its NULLs made false dependencies (null_generated_key_breaks_order).
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/test_key_cycles.py`.

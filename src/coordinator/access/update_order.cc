@@ -1,5 +1,7 @@
 #include "coordinator/access/update_order.h"
 
+#include <algorithm>
+
 #include "coordinator/access/updated_keys.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
@@ -38,15 +40,22 @@ void UpdateOrder::add_table(const LockTarget& target, const Bitmapset* assigned_
                             const List* slot_columns) {
   auto descriptor = std::make_shared<TableDescriptor>(*describe_table(target.relation));
   Table& table = tables_[target.relation->rd_id] = {target, descriptor};
-  for (UniqueKey& key : descriptor->schema.unique_keys) {
-    key.columns = replace_generated_columns(target.relation, key.columns);
+  const auto is_assigned = [&](ColumnNumber number) {
+    return bms_is_member(number - FirstLowInvalidHeapAttributeNumber, assigned_columns);
+  };
+  std::vector<UniqueKey>& keys = descriptor->schema.unique_keys;
+  for (UniqueKey& key : keys) key.columns = replace_generated_columns(target.relation, key.columns);
+  // Rows may share the inputs of a generated key that is NULL, which would be false dependencies.
+  std::erase_if(
+      keys, [&](const UniqueKey& key) { return std::ranges::none_of(key.columns, is_assigned); });
+  for (UniqueKey& key : keys) {
     for (const ColumnNumber number : key.columns) table.source_indexes[number] = -1;
     // A row that moves takes its key in another partition.
     if (const List* ancestors = call_postgres([&] { return get_partition_ancestors(key.key_id); }))
       key.key_id = llast_oid(ancestors);
   }
   for (auto& [number, index] : table.source_indexes) {
-    if (!bms_is_member(number - FirstLowInvalidHeapAttributeNumber, assigned_columns)) continue;
+    if (!is_assigned(number)) continue;
     is_needed_ |= has_ordered_key_triggers(target.relation);
     if (slot_columns == NIL) index = number - 1;
     foreach_int(slot_column, slot_columns) {
