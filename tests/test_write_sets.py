@@ -66,11 +66,13 @@ def test_each_replica_alone_has_the_result_of_random_transactions(cluster):
         wait_for_balance(cluster)
 
 
-def test_commit_fails_if_its_leader_is_replaced_after_voting(cluster):
+def test_commit_fails_if_its_leader_is_replaced_after_voting(start_cluster):
+    # Half of the nodes must flush the leader's removal, and the paused follower cannot.
+    cluster = start_cluster(4, SETTINGS, has_mirrors=True)
     cluster.execute("CREATE TABLE counter (value int) WITH (mpp.replicated)")
     cluster.execute("INSERT INTO counter VALUES (0)")
     leader_name = cluster.fetch_value("SELECT node FROM mpp.shards WHERE shard = -1 AND is_leader")
-    follower, leader = sorted(cluster.data_nodes, key=lambda node: node.name == leader_name)
+    follower, *_, leader = sorted(cluster.data_nodes, key=lambda node: node.name == leader_name)
     follower.arm_fault("vote_after_flush", "pause")
     with ThreadPoolExecutor() as executor:
         commit = executor.submit(cluster.execute, "UPDATE counter SET value = value + 1")
