@@ -41,6 +41,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A cross join reversed the rows of VALUES](cross_join_order_in_do_nothing.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
+- [A cursor keeps a setting's value from its first fetch](cursor_keeps_setting.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
 - [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
@@ -76,6 +77,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A commit removed an intact follower for a full disk or for its leader's damaged file](full_disks_remove_replicas.md)
 - [A node that restarted with a full disk never rejoined](full_node_never_rejoins.md)
 - [A function body called a revoked built-in function](function_body_execute_privilege.md)
+- [A prepared statement locks all partitions](generic_plan_locks_all_partitions.md)
 - [An expression failed before any row reached it](guarded_stable_expression.md)
 - [An initplan ran although no row reached it](guarded_uncorrelated_subquery.md)
 - [A replaced coordinator with a hanging disk kept new clients](hanging_coordinator_keeps_clients.md)
@@ -158,6 +160,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A promotion brought back a data node's old address](promotion_reverts_node_address.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
+- [A recheck misses the change of a nested statement (open)](recheck_ignores_nested_change.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [A refused coordinator kept the data nodes](refused_coordinator_keeps_nodes.md)
 - [Alternations of letters matched the Kelvin sign](regex_alternation_case_folding.md)
@@ -184,6 +187,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A restored copy consumed the original's subscription](restored_subscription.md)
 - [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
 - [DROP DATABASE emptied the tables of another database](reused_storage_id.md)
+- [An older snapshot sees a table that has become a heap table as empty](rewrite_to_heap_hides_rows.md)
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
 - [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
 - [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
@@ -191,6 +195,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
 - [--set was lost at the next start --config](set_option_lost_with_config.md)
 - [mpp.shards showed sizes that other views hide](shard_sizes_visible.md)
+- [An older CHECK with a size function differs from the same text](size_check_differs_in_partition.md)
 - [The size functions reported one page outside a planned query](size_function_outside_plans.md)
 - [The size functions ignored REVOKE](size_functions_ignore_revoke.md)
 - [The size functions reported one page in functions and defaults](size_functions_not_redirected.md)
@@ -203,6 +208,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [After a split, an UPDATE took concurrently updated rows for deleted](split_loses_update.md)
 - [A CHECK with a stable expression was not enforced](stable_check_not_enforced.md)
 - [A CTE with a stable function was computed twice](stable_function_in_copied_plan.md)
+- [Two calls of a stable function in one PL/pgSQL expression can differ](stable_function_in_simple_expression.md)
 - [A stable function pruned partitions by another row than it filtered by](stable_function_prunes_other_partition.md)
 - [A stable function failed for a row that it did not read](stable_into_unreached_error.md)
 - [A lateral subquery with LIMIT lost its order in a stable function](stable_lateral_top_n.md)
@@ -212,6 +218,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A stable function's aggregates and whole results differed between calls](stable_whole_result_order.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
+- [A stalled standby can use an old catalog](stalled_standby_uses_old_catalog.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
 - [A standby could not be created in a path with a colon](standby_path_with_colon.md)
