@@ -33,6 +33,14 @@ def copy_idle_disk(coordinator):
     return coordinator.copy_disk()
 
 
+def keep_three_copies(cluster):
+    cluster.stop()
+    path = cluster.directory / "cluster.toml"
+    path.write_text(re.sub(r"mirrors = \w+", "mirrors = 2", path.read_text()))
+    cluster.start()
+    wait_until(lambda: set(list_copy_counts(cluster)) == {3})
+
+
 def start_nodes(cluster, nodes):
     selection = [f"--node={node.name}" for node in nodes]
     run_mppctl("start", "--dir", cluster.directory, *selection, check=False)
@@ -132,11 +140,7 @@ def test_node_with_an_empty_disk_does_not_confirm_an_old_disk(start_cluster):
 def test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk(start_cluster):
     cluster = start_cluster(3, MIRROR_SETTINGS, has_mirrors=True)
     coordinator, (first_node, second_node, _) = cluster.coordinator, cluster.data_nodes
-    cluster.stop()
-    path = cluster.directory / "cluster.toml"
-    path.write_text(re.sub(r"mirrors = \w+", "mirrors = 2", path.read_text()))
-    cluster.start()
-    wait_until(lambda: set(list_copy_counts(cluster)) == {3})
+    keep_three_copies(cluster)
     create_accounts(cluster)
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     old_disk = copy_idle_disk(coordinator)
@@ -165,6 +169,36 @@ def test_old_disk_that_does_not_list_a_returned_node_is_refused(start_cluster):
     start_nodes(cluster, cluster.nodes)
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         cluster.execute(BALANCE)
+
+
+def test_most_nodes_catch_up_with_empty_disks(start_cluster):
+    cluster = start_cluster(3, SETTINGS, has_mirrors=True)
+    keep_three_copies(cluster)
+    create_accounts(cluster)
+    with cluster.coordinator.pause():
+        for node in cluster.data_nodes[1:]:
+            node.destroy()
+            shutil.rmtree(node.data_directory)
+    start_nodes(cluster, cluster.nodes)
+    wait_until(lambda: cluster.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait precedes the lock release")
+def test_commit_that_waits_for_its_nodes_blocks_no_reader(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    create_accounts(cluster)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
+    commit = run_in_background(cluster.execute, f"TRUNCATE notes; {DEPOSIT}")
+    cluster.coordinator.wait_for_fault("commit_after_decision")
+    cluster.data_nodes[0].kill()
+    cluster.coordinator.disarm_fault("commit_after_decision")
+    read = run_in_background(cluster.execute, "SET lock_timeout = '8s'; TABLE notes")
+    error = read.exception()
+    cluster.start()
+    commit.exception()
+    assert error is None
 
 
 def test_empty_coordinator_beside_used_nodes_serves_nothing(start_cluster):

@@ -243,6 +243,13 @@ def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
     wait_until(remove_wal)
     expected_rows = hosts.execute("TABLE notes")
     hosts.standby.restore_disk(old_disk)
+    hosts.data_nodes[0].kill()
+    wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+    assert (
+        "synchronous standby"
+        not in hosts.run("start", hosts.standby, "--timeout=10", check=False).stdout
+    )
+    hosts.run("start", hosts.data_nodes[0], "--timeout=10", check=False)
 
     # On a busy machine, the check of one start can time out.
     wait_until(lambda: "synchronous standby" in hosts.run("start", hosts.standby).stdout)

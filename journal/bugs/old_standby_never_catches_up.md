@@ -4,6 +4,7 @@
 - **Symptom:** The standby asked for removed WAL for ever, and the cluster ran without it.
 - **Cause:** The replication slot keeps WAL only from the position of the newer disk.
 - **Fix:** `mppctl start` compares the standby's position with the coordinator's oldest WAL file, and
-  then does what `attach-standby` does, with the same election and checks.
+  then does what `attach-standby` does, with the same election and checks. All data nodes must be up,
+  or an old coordinator could overwrite a current standby (`start_overwrites_current_standby`, from the review).
 - **Test:** `tests/test_succession_recovery.py`,
   `test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start`.

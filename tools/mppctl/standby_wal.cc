@@ -41,7 +41,11 @@ std::optional<Server> find_standby_with_wal_gap(const ClusterConfig& config,
     Connection coordinator =
         connect_to_node(config, *config.find_partner(server->get_node()), kConnectTimeoutSeconds);
     Connection standby = connect_to_node(config, server->get_node(), kConnectTimeoutSeconds);
-    if (has_wal_gap(standby, coordinator)) return *server;
+    // A node that is down may be the only one to know that the standby has the current disk.
+    if (has_wal_gap(standby, coordinator) &&
+        coordinator.fetch_value("SELECT bool_and(state = 'up' OR is_drained) FROM mpp.nodes") ==
+            "t")
+      return *server;
   } catch (const std::runtime_error&) {
     // The next start repeats the check.
   }

@@ -180,7 +180,11 @@ bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
   if (listed_nodes == list_nodes_with_replicas(layout.map)) return true;
   if (position_request_id_ == 0) position_request_id_ = supervisor_.allocate_request_id();
   size_t up_count = 0;
+  // A node with an invalid disk confirms no start, and is activated only after its removal.
+  size_t invalid_count = 0;
   for (const NodeIndex index : listed_nodes) {
+    if (supervisor_.get_outdated_disk_id(index) != 0 && !position_nodes_.contains(index))
+      ++invalid_count;
     const uint32_t generation = get_node_status(index).get_generation();
     if (!get_node_status(index).is_reachable(generation)) continue;
     ++up_count;
@@ -189,7 +193,7 @@ bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
                        {position_request_id_, StoreCommitPosition{layout_position_}});
     }
   }
-  return 2 * position_nodes_.size() >= listed_nodes.size() ||
+  return 2 * position_nodes_.size() + invalid_count >= listed_nodes.size() ||
          (get_control_state().is_minority_accepted && position_nodes_.size() >= up_count);
 }
 
