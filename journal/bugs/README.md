@@ -26,6 +26,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
 - [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)
+- [A commit that loses most data nodes waits with its locks](commit_hangs_on_paused_node.md)
 - [A timeout acknowledged COMMIT PREPARED](commit_prepared_timeout.md)
 - [Two resizes stopped nodes that held shards](concurrent_resizes.md)
 - [An upsert took its own new rows for existing ones](concurrent_upsert_batches.md)
