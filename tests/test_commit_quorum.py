@@ -3,6 +3,7 @@
 import re
 import shutil
 import time
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -13,6 +14,7 @@ from harness.shards import list_copy_counts, wait_for_removal
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+NOTE = "INSERT INTO notes VALUES (1)"
 SETTINGS = {"mpp.peer_timeout": "3s", "max_prepared_transactions": 2}
 MIRROR_SETTINGS = {**SETTINGS, "mpp.failover_delay": "100ms"}
 
@@ -152,6 +154,28 @@ def test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk(start_cluste
     start_nodes(cluster, [coordinator, first_node, second_node])
     with pytest.raises(psycopg.OperationalError, match=r"disk is an old copy|have not confirmed"):
         cluster.execute("TABLE notes")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a new dispatcher publishes its stored layout")
+def test_restart_publishes_no_layout_that_most_nodes_lack(start_cluster):
+    cluster = start_cluster(3, MIRROR_SETTINGS, has_mirrors=True)
+    coordinator, (first_node, second_node, _) = cluster.coordinator, cluster.data_nodes
+    keep_three_copies(cluster)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    old_disk = copy_idle_disk(coordinator)
+    with coordinator.crash_at("shard_map_after_flush"), second_node.pause():
+        first_node.kill()
+        coordinator.wait_for_fault("shard_map_after_flush")
+        second_node.kill()
+    try:
+        wait_until(lambda: cluster.execute(NOTE) == [], 30, (psycopg.OperationalError,))
+    except TimeoutError:
+        return
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    start_nodes(cluster, [coordinator, first_node, second_node])
+    with suppress(psycopg.OperationalError):
+        assert cluster.execute("TABLE notes")
 
 
 def test_old_disk_that_does_not_list_a_returned_node_is_refused(start_cluster):

@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from threading import Event
 
 import psycopg
@@ -248,6 +249,28 @@ def test_old_disk_wins_no_tied_election(tmp_path):
         hosts.standby.restore_disk(old_disk)
         hosts.run("start", hosts.standby)
         assert hosts.run("promote", hosts.standby, check=False).returncode != 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the standby sees a live coordinator")
+def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_path):
+    with ManualHosts(tmp_path / "hosts", 2, {"mpp.promotion_delay": "3s"}) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        with hosts.standby.pause():
+            hosts.coordinator.kill()
+            hosts.data_nodes[1].kill()
+            hosts.run("start", hosts.coordinator, "--timeout=1", check=False)
+            wait_for_sessions(hosts)
+
+        def is_served():
+            for node in (hosts.coordinator, hosts.standby):
+                with suppress(psycopg.Error):
+                    return hosts.execute("INSERT INTO notes VALUES (1)", node) == []
+            return False
+
+        with suppress(TimeoutError):
+            wait_until(is_served, 20)
+        assert is_served()
 
 
 def test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys(hosts):

@@ -178,6 +178,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Overlapping transactions kept a resize or a planned stop from moving any leader](resize_starved_by_writers.md)
 - [A resize onto several hosts kept one copy](resize_to_several_hosts_one_copy.md)
 - [A query failed with 54M02 instead of restarting](restart_after_large_result.md)
+- [A restarted coordinator with half of its nodes keeps the standby from serving](restart_blocks_zone_failover.md)
+- [A restart publishes a layout that most nodes have not stored](restart_publishes_unstored_layout.md)
 - [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
 - [A restore failed on a setting that --set had replaced](restore_ignores_set_option.md)
 - [A backup with an in-place tablespace could not be restored](restore_in_place_tablespace.md)
