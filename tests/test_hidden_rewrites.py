@@ -1,5 +1,6 @@
 """DDL that rewrites or converts a table keeps the transaction's snapshot, rows and constraints."""
 
+import contextlib
 import itertools
 
 import psycopg
@@ -431,6 +432,8 @@ UNLOGGED_CYCLE = f"""
     INSERT INTO a VALUES (1);
     INSERT INTO b (body) VALUES ({WIDE_VALUE})"""
 CLOSING_KEY = "ALTER TABLE a ADD FOREIGN KEY (id) REFERENCES b"
+NEW_OWNER = """
+    ALTER TABLE a OWNER TO referencing; ALTER TABLE b OWNER TO referencing; SET ROLE referencing"""
 
 
 def test_tables_that_cannot_be_set_logged_survive_a_crash(start_cluster):
@@ -442,8 +445,9 @@ def test_tables_that_cannot_be_set_logged_survive_a_crash(start_cluster):
         f"DECLARE c CURSOR WITH HOLD FOR TABLE b; {CLOSING_KEY}",
         """UPDATE b SET id = 2; UPDATE b SET id = 1;
             CREATE UNLOGGED TABLE c (id int REFERENCES b); INSERT INTO c VALUES (1)""",
-        "SET ROLE referencing; CREATE UNLOGGED TABLE c (id int REFERENCES b)",
-        """SET ROLE referencing; DO $$ BEGIN FOR n IN 1..2 LOOP
+        f"{NEW_OWNER}; CREATE UNLOGGED TABLE c (id int REFERENCES b)",
+        f"""{NEW_OWNER}; DECLARE c CURSOR FOR TABLE b; {CLOSING_KEY}; SET ROLE pg_monitor""",
+        f"""{NEW_OWNER}; DO $$ BEGIN FOR n IN 1..2 LOOP
             EXECUTE format('CREATE UNLOGGED TABLE c%s (id int REFERENCES b)', n);
             END LOOP; END $$""",
     ]
@@ -451,7 +455,7 @@ def test_tables_that_cannot_be_set_logged_survive_a_crash(start_cluster):
         connection = cluster.connect()
         connection.execute(f"""
             CREATE SCHEMA s{index}; SET search_path = s{index}; {UNLOGGED_CYCLE};
-            GRANT ALL ON SCHEMA s{index} TO referencing; GRANT REFERENCES ON b TO referencing""")
+            GRANT ALL ON SCHEMA s{index} TO referencing""")
         connection.execute(f"BEGIN; {script}; COMMIT")
     cluster.coordinator.kill()
     cluster.start()
@@ -459,6 +463,59 @@ def test_tables_that_cannot_be_set_logged_survive_a_crash(start_cluster):
         assert cluster.execute(f"""
             SELECT id, body = {WIDE_VALUE}, nextval('s{index}.b_id_seq') > 1
             FROM s{index}.a JOIN s{index}.b USING (id) WHERE id = 1""") == [(1, True, True)]
+
+
+@pytest.fixture
+def referencing_role(connection):
+    """A role with REFERENCES on the UNLOGGED heap table `lookup`. Nothing is committed."""
+    schema = connection.execute("SELECT current_schema()").fetchone()[0]
+    role = f"{schema}_referencing"
+    connection.execute(f"""BEGIN;
+        CREATE ROLE {role};
+        CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY) USING heap;
+        GRANT ALL ON SCHEMA {schema} TO {role};
+        GRANT REFERENCES ON lookup TO {role};
+        SET ROLE {role}""")
+    yield role
+    connection.execute("ROLLBACK")
+
+
+def test_only_its_owner_makes_a_table_logged(connection, referencing_role):
+    own_table = "CREATE UNLOGGED TABLE own (id int PRIMARY KEY {}) USING heap"
+    key_to_own_table = "CREATE UNLOGGED TABLE child (id int REFERENCES own)"
+    for script in [
+        "CREATE UNLOGGED TABLE child (id int REFERENCES lookup)",
+        f"{own_table.format('REFERENCES lookup')}; ALTER TABLE own SET ACCESS METHOD mpp",
+        f"{own_table.format('REFERENCES lookup')}; {key_to_own_table}",
+        f"{own_table.format('')}; {key_to_own_table}; ALTER TABLE own ADD x int REFERENCES lookup",
+    ]:
+        with (
+            pytest.raises(psycopg.errors.InsufficientPrivilege, match=r'owner of .* "lookup"'),
+            connection.transaction(),
+        ):
+            connection.execute(script)
+    connection.execute(f"""
+        RESET ROLE; ALTER TABLE lookup SET LOGGED; SET ROLE {referencing_role};
+        CREATE UNLOGGED TABLE child (id int REFERENCES lookup)""")
+
+
+def test_postponed_conversion_needs_the_ownership_of_all_tables(connection, referencing_role):
+    connection.execute("""
+        CREATE UNLOGGED TABLE own (id int PRIMARY KEY) USING heap;
+        DECLARE entries CURSOR FOR TABLE own;
+        CREATE UNLOGGED TABLE child (id int REFERENCES own);
+        CLOSE entries;
+        ALTER TABLE own ADD FOREIGN KEY (id) REFERENCES lookup;
+        RESET ROLE""")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute("COMMIT")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its owner can make it logged")
+def test_key_to_the_unlogged_table_of_another_role(connection, referencing_role):
+    with contextlib.suppress(psycopg.errors.InsufficientPrivilege), connection.transaction():
+        connection.execute("CREATE UNLOGGED TABLE child (id int REFERENCES lookup)")
+    assert connection.execute("SELECT to_regclass('child')").fetchone() == ("child",)
 
 
 def test_procedure_commits_a_postponed_conversion(connection):
@@ -501,16 +558,37 @@ def test_table_that_was_created_logged_cannot_reference_an_unlogged_one(connecti
         connection.execute("ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a table with an open cursor cannot become logged"
-)
-def test_later_key_to_an_unlogged_table_with_a_cursor(oracle):
-    oracle.execute("""
-        CREATE UNLOGGED TABLE b (id int PRIMARY KEY) USING heap;
-        CREATE UNLOGGED TABLE a (id int REFERENCES b);
-        CREATE UNLOGGED TABLE c (id int PRIMARY KEY) USING heap""")
-    oracle.execute("BEGIN; DECLARE entries CURSOR FOR TABLE c")
-    oracle.assert_same_result("ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c")
+def test_later_key_to_an_unlogged_table_in_use(start_cluster):
+    cluster = start_cluster(1)
+    cursor = "DECLARE entries CURSOR FOR TABLE c"
+    key = "ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES c"
+    # Whether `c` ends up logged, by script.
+    scripts = {
+        f"{cursor}; {key}; FETCH entries": True,
+        f"{cursor}; {key} NOT ENFORCED": True,
+        f"UPDATE c SET id = 2; UPDATE c SET id = 1; {key}": True,
+        f"{cursor}; {key}, ADD n serial, ADD other_id int REFERENCES c; {key}": True,
+        f"ALTER TABLE b ADD FOREIGN KEY (id) REFERENCES a; {cursor}; {key.replace(' b ', ' a ')};"
+        f" {key}": True,
+        f"{cursor}; SAVEPOINT s; {key}; ROLLBACK TO s": False,
+    }
+    for index, script in enumerate(scripts):
+        connection = cluster.connect()
+        connection.execute(f"""
+            CREATE SCHEMA s{index}; SET search_path = s{index};
+            CREATE UNLOGGED TABLE b (id int PRIMARY KEY, body text) USING heap;
+            CREATE UNLOGGED TABLE a (id int PRIMARY KEY REFERENCES b);
+            CREATE UNLOGGED TABLE c (id int PRIMARY KEY REFERENCES c INITIALLY DEFERRED) USING heap;
+            INSERT INTO b VALUES (1, {WIDE_VALUE});
+            INSERT INTO a VALUES (1); INSERT INTO c VALUES (1)""")
+        connection.execute(f"BEGIN; {script}; COMMIT")
+    cluster.coordinator.kill()
+    cluster.start()
+    for index, is_logged in enumerate(scripts.values()):
+        assert cluster.execute(f"""
+            SELECT body = {WIDE_VALUE}, EXISTS (TABLE s{index}.c)
+            FROM s{index}.a JOIN s{index}.b USING (id) WHERE id = 1""") == [(True, is_logged)]
+    assert cluster.execute("SELECT nextval('s3.b_n_seq') > 1") == [(True,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite refuses every open scan")

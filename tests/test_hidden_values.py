@@ -1,7 +1,5 @@
 """Plans, errors, index checks and views show a role no value that it could not select."""
 
-import contextlib
-
 import psycopg
 import pytest
 
@@ -216,18 +214,41 @@ def test_size_function_outside_plans(connection, name):
         assert min(connection.execute(statement).fetchone()) > 1_000_000, statement
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checks name different functions")
 def test_check_with_a_size_function_from_before_the_extension(start_cluster):
     cluster = start_cluster(1)
     cluster.execute("CREATE DATABASE legacy TEMPLATE template0")
     connection = cluster.connect(dbname="legacy")
-    columns = "(id int, CONSTRAINT quota CHECK (pg_table_size('pg_am') > 0))"
-    connection.execute(f"CREATE TABLE events {columns} PARTITION BY LIST (id) USING heap")
-    connection.execute("CREATE EXTENSION IF NOT EXISTS pg_mpp")
-    connection.execute(f"CREATE TABLE late_events {columns} USING heap")
-    with contextlib.suppress(psycopg.errors.DatatypeMismatch):
-        connection.execute("ALTER TABLE events ATTACH PARTITION late_events DEFAULT")
-    assert connection.execute("SELECT count(*) FROM pg_inherits").fetchone() == (1,)
+    check = "CONSTRAINT quota CHECK (pg_table_size('pg_am') > id)"
+    columns = f"(id int DEFAULT pg_relation_size('pg_am') / 8192, {check})"
+    connection.execute(f"""
+        SET default_table_access_method = heap;
+        CREATE TABLE old_parent {columns} PARTITION BY LIST (id);
+        CREATE TABLE old_table {columns};
+        CREATE TABLE old_base {columns};
+        CREATE TABLE old_child {columns} INHERITS (old_base)""")
+    assert not connection.execute("SELECT FROM pg_extension WHERE extname = 'pg_mpp'").fetchall()
+    connection.execute(f"""
+        CREATE EXTENSION pg_mpp;
+        CREATE TABLE new_parent {columns} PARTITION BY LIST (id);
+        CREATE TABLE new_table {columns};
+        CREATE TABLE unchecked (id int)""")
+    for statement in [
+        "ALTER TABLE old_parent ATTACH PARTITION new_table DEFAULT",
+        "ALTER TABLE new_parent ATTACH PARTITION old_table DEFAULT",
+        f"CREATE TABLE part PARTITION OF old_parent ({check}) DEFAULT",
+        "CREATE TABLE part (LIKE old_parent INCLUDING ALL);"
+        " ALTER TABLE old_parent ATTACH PARTITION part DEFAULT",
+        "ALTER TABLE new_table INHERIT old_base; ALTER TABLE old_base ALTER id TYPE bigint",
+        "CREATE TABLE child () INHERITS (old_table, new_table)",
+        "CREATE TABLE child (LIKE old_table INCLUDING ALL) INHERITS (old_base)",
+        f"ALTER TABLE old_base INHERIT unchecked; ALTER TABLE unchecked ADD {check}",
+    ]:
+        with connection.transaction(force_rollback=True):
+            connection.execute(statement)
+    connection.execute("ALTER TABLE old_parent ATTACH PARTITION old_table DEFAULT")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        connection.execute("INSERT INTO old_parent VALUES (1000000)")
+    connection.execute("DROP EXTENSION pg_mpp CASCADE; INSERT INTO old_parent VALUES (1000000)")
 
 
 def test_users_size_function_is_not_redirected(connection):

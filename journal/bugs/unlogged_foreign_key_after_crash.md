@@ -5,11 +5,13 @@
 - **Cause:** PostgreSQL allows a key between unlogged tables because it empties both.
 - **Fix:** The referenced heap table becomes logged, with a notice. Emptying the distributed table would
   lose commits, and refusing the key made restores lose it.
-- **Tried:** Running `SET LOGGED` failed for a role that does not own the heap table, beside an open cursor or
+- **Tried:** Running `SET LOGGED` failed beside an open cursor or
   pending triggers, and in a cycle of foreign keys. It also made the table look empty to older snapshots.
   The table is now copied as by `VACUUM FULL`, at the commit if it is in use.
 - **Regression:** The review of the fix found logged_table_refuses_later_key: a table that had become logged
   refused a later key to an unlogged one (42P16), so a restore lost it. That table now becomes logged first.
-- **Open:** later_key_beside_cursor: that later key still gets 42P16 while its referenced table has an open
-  cursor or pending triggers. PostgreSQL checks the persistence at once, so the conversion cannot be postponed.
+- **Remainder:** later_key_beside_cursor: that later key still got 42P16 while its referenced table had an open
+  cursor or pending triggers, because PostgreSQL checks the persistence at once. The referencing table, which
+  `ALTER TABLE` requires to be unused, is now unlogged during that statement, and the referenced one becomes
+  logged at the commit. This costs two more copies of the referencing table.
 - **Test:** `tests/test_hidden_rewrites.py`.

@@ -7,8 +7,10 @@
 #include "common/fault_point.h"
 #include "coordinator/access/index_checks.h"
 #include "coordinator/access/index_interception.h"
+#include "coordinator/access/open_readers.h"
 #include "coordinator/access/updated_keys.h"
 #include "coordinator/access/upsert_prefetch.h"
+#include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"
@@ -284,6 +286,11 @@ bool is_item_pointer_valid(TableScanDesc /*scan*/, ItemPointer item_pointer) {
 void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
   call_cpp([&] {
     RowCache& cache = get_row_cache(scan->rs_rd);
+    // The ctid may be that of a cursor which reads a replaced storage.
+    for (Snapshot snapshot : list_reader_snapshots(scan->rs_rd)) {
+      if (find_replaced_storage(cache.get_table().schema.storage_id, snapshot))
+        throw_outdated_snapshot(scan->rs_rd);
+    }
     const int64_t locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
     if (cache.load_row(locator).result.status != RowStatus::kSelfModified) return;

@@ -153,9 +153,7 @@ bool qualify_size_functions(Node* node, void* context) {
             ? FuncnameGetCandidates(call->funcname, 1, NIL, true, true, false, true)
             : nullptr;
     if (candidate != nullptr && candidate->next == nullptr &&
-        OidIsValid(find_replacement(candidate->oid)) &&
-        object_aclcheck(NamespaceRelationId, get_namespace_oid("mpp", false), GetUserId(),
-                        ACL_USAGE) == ACLCHECK_OK) {
+        OidIsValid(find_replacement(candidate->oid)) && can_store_size_functions()) {
       call->funcname = lappend(lappend(NIL, makeString(pstrdup("mpp"))), makeString(name));
     }
   }
@@ -163,6 +161,11 @@ bool qualify_size_functions(Node* node, void* context) {
 }
 
 }  // namespace
+
+bool can_store_size_functions() {
+  return object_aclcheck(NamespaceRelationId, get_namespace_oid("mpp", false), GetUserId(),
+                         ACL_USAGE) == ACLCHECK_OK;
+}
 
 void redirect_size_functions(Node* node) { replace_size_functions(node, nullptr); }
 

@@ -15,6 +15,10 @@ void redirect_size_functions(::Node* node);
 // code.
 void redirect_utility_size_functions(::Node* statement);
 
+// Returns whether the current role may name those functions. Precondition: the extension is
+// installed. C-style code.
+bool can_store_size_functions();
+
 // Returns whether the body of a SQL function may call one of those. The planner must not inline
 // such a function, because an inlined body passes no hook. C-style code.
 bool may_call_size_function(Oid function_oid);

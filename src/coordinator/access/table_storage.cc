@@ -5,6 +5,8 @@
 #include "coordinator/access/page_functions.h"
 
 #include "coordinator/access/event_rewrite.h"
+#include "coordinator/access/open_readers.h"
+#include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/catalog/pending_drops.h"
 #include "coordinator/catalog/placement_labels.h"
@@ -247,8 +249,9 @@ void drop_database_storages(Oid database_oid) {
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
   call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
-  // An open scan refers to the old storage, and gets ALTER TABLE's error.
-  if (relation->rd_refcnt != 1) call_postgres([&] { CheckTableNotInUse(relation, "rewrite"); });
+  // Any other use may hold locators of the old storage, and gets ALTER TABLE's error.
+  if (relation->rd_refcnt != 1 + std::ssize(list_reader_snapshots(relation)))
+    call_postgres([&] { CheckTableNotInUse(relation, "rewrite"); });
   const bool has_events = has_queued_events(relation);
   if (has_events) get_write_buffers().flush_all();
   Snapshot outdated_snapshot = find_outdated_snapshot(relation);
@@ -278,6 +281,12 @@ void note_transient_table(Relation transient) {
       is_distributed_table(original.get()) && original->rd_rel->relkind != RELKIND_MATVIEW;
   note_own_rewrite(read_storage_id(transient),
                    copies_rows ? find_outdated_snapshot(original.get()) : nullptr);
+}
+
+void note_transient_heap(Relation transient) {
+  const OpenRelation original(transient->rd_rel->relrewrite, NoLock);
+  if (Snapshot snapshot = find_outdated_snapshot(original.get()))
+    note_outdated_conversion(original->rd_id, *snapshot);
 }
 
 void set_storage_callbacks(TableAmRoutine& routine) {

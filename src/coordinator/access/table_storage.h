@@ -23,6 +23,8 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
 
 // Called when PostgreSQL has created the transient table into which it will rewrite another.
 void note_transient_table(Relation transient);
+// The same if a distributed table is about to become a heap table.
+void note_transient_heap(Relation transient);
 
 void set_storage_callbacks(TableAmRoutine& routine);
 

@@ -161,7 +161,11 @@ bool is_storage_visible(StorageId storage_id, Snapshot snapshot) {
 }
 
 void check_storage_is_visible(Relation relation, Snapshot snapshot) {
-  if (is_storage_visible(describe_table(relation)->schema.storage_id, snapshot)) return;
+  if (!is_storage_visible(describe_table(relation)->schema.storage_id, snapshot))
+    throw_outdated_snapshot(relation);
+}
+
+void throw_outdated_snapshot(Relation relation) {
   throw Error(sqlstate::kSerializationFailure,
               fmt::format("could not serialize access to table \"{}\" due to concurrent DDL",
                           RelationGetRelationName(relation)),

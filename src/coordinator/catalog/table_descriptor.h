@@ -64,6 +64,7 @@ std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor);
 // Throws kSerializationFailure if the relation was created, truncated or rewritten after
 // `snapshot`.
 void check_storage_is_visible(Relation relation, Snapshot snapshot);
+[[noreturn]] void throw_outdated_snapshot(Relation relation);
 bool is_storage_visible(StorageId storage_id, Snapshot snapshot);
 // As describe_table() and check_storage_is_visible(), for a read. If the transaction has since
 // moved the rows that `snapshot` sees, describes their old storage, without its keys and

@@ -275,6 +275,7 @@ void prepare_transient_table(Oid relation_oid) {
   // PostgreSQL gives the new heap a TOAST table only if the original has one.
   increment_command_counter();
   call_postgres([&] { NewHeapCreateToastTable(relation_oid, 0, AccessExclusiveLock, InvalidOid); });
+  note_transient_heap(table.get());
 }
 
 void prepare_object_drop(const ObjectAddress& object) {

@@ -10,6 +10,7 @@
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
+#include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_constraint.h"
 #include "miscadmin.h"
@@ -58,32 +59,34 @@ bool may_have_become_logged(Oid table_oid) {
   });
 }
 
-void prepare_constraint(const RangeVar* table_name, const Constraint& constraint) {
-  if (constraint.contype != CONSTR_FOREIGN) return;
-  const Oid table_oid = call_postgres([&] { return RangeVarGetRelid(table_name, NoLock, true); });
+// Returns false if the referenced table must become logged, but is in use.
+bool try_prepare_constraint(Oid table_oid, const Constraint& constraint) {
+  if (constraint.contype != CONSTR_FOREIGN) return true;
   const Oid referenced_oid =
       call_postgres([&] { return RangeVarGetRelid(constraint.pktable, NoLock, true); });
-  if (table_oid == InvalidOid || !is_unlogged(referenced_oid) || is_unlogged(table_oid)) return;
-  const bool is_permitted = call_postgres([&] {
-    return object_ownercheck(RelationRelationId, table_oid, GetUserId()) &&
-           (pg_class_aclcheck(referenced_oid, GetUserId(), ACL_REFERENCES) == ACLCHECK_OK ||
-            pg_attribute_aclcheck_all(referenced_oid, GetUserId(), ACL_REFERENCES, ACLMASK_ANY) ==
-                ACLCHECK_OK);
-  });
-  if (is_permitted && may_have_become_logged(table_oid)) try_make_table_logged(referenced_oid);
+  if (!is_unlogged(referenced_oid) || is_unlogged(table_oid)) return true;
+  const bool is_owner =
+      call_postgres([&] { return object_ownercheck(RelationRelationId, table_oid, GetUserId()); });
+  return !is_owner || !may_have_become_logged(table_oid) ||
+         try_make_table_logged(referenced_oid, GetUserId());
 }
 
 }  // namespace
 
-void prepare_later_foreign_keys(const AlterTableStmt& statement) {
+Oid prepare_later_foreign_keys(const AlterTableStmt& statement) {
+  const Oid table_oid =
+      call_postgres([&] { return RangeVarGetRelid(statement.relation, NoLock, true); });
+  if (table_oid == InvalidOid || XactReadOnly) return InvalidOid;
+  bool are_all_logged = true;
   foreach_node(AlterTableCmd, command, statement.cmds) {
     if (command->subtype == AT_AddConstraint && IsA(command->def, Constraint))
-      prepare_constraint(statement.relation, *castNode(Constraint, command->def));
+      are_all_logged &= try_prepare_constraint(table_oid, *castNode(Constraint, command->def));
     if (command->subtype != AT_AddColumn) continue;
     foreach_node(Constraint, constraint, castNode(ColumnDef, command->def)->constraints) {
-      prepare_constraint(statement.relation, *constraint);
+      are_all_logged &= try_prepare_constraint(table_oid, *constraint);
     }
   }
+  return !are_all_logged && try_suspend_logging(table_oid) ? table_oid : InvalidOid;
 }
 
 }  // namespace mpp

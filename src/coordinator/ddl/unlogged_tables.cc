@@ -1,5 +1,6 @@
 #include "coordinator/ddl/unlogged_tables.h"
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -17,11 +18,13 @@ extern "C" {
 #include "catalog/pg_sequence.h"
 #include "commands/cluster.h"
 #include "commands/sequence.h"
+#include "commands/tablecmds.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "storage/lmgr.h"
 #include "storage/predicate.h"
 #include "storage/procarray.h"
+#include "utils/acl.h"
 #include "utils/lsyscache.h"
 #include "utils/reltrigger.h"
 #include "utils/syscache.h"
@@ -30,6 +33,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
+constexpr std::string_view kInsufficientPrivilege = "42501";
 constexpr std::string_view kObjectInUse = "55006";
 
 // C-style code. Returns InvalidOid if no column owns the sequence.
@@ -55,19 +59,26 @@ void reset_sequence_log(Oid sequence_oid) {
   CommandCounterIncrement();
 }
 
-// Returns null unless the constraint is an enforced foreign key.
+// Returns null unless the constraint is a foreign key.
 Form_pg_constraint find_foreign_key(Oid constraint_oid) {
   HeapTuple tuple = call_postgres(
       [&] { return SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(constraint_oid)); });
   if (tuple == nullptr) return nullptr;
   auto* key = reinterpret_cast<Form_pg_constraint>(GETSTRUCT(tuple));
-  return key->contype == CONSTRAINT_FOREIGN && key->conenforced ? key : nullptr;
+  return key->contype == CONSTRAINT_FOREIGN ? key : nullptr;
 }
 
-// The constraints whose tables were in use when their statement ended.
-std::set<Oid> postponed_constraint_oids;
+// The conversion of the table that a foreign key references.
+struct Conversion {
+  // The role that ran the statement.
+  Oid role_oid;
+  bool is_referencing_table_logged;
+};
 
-// The table need not be the current role's.
+// By constraint. Their tables were in use when their statement ended.
+std::map<Oid, Conversion> postponed_conversions;
+
+// The role that commits need not be the table's owner.
 void make_sequences_logged(Oid table_oid) {
   foreach_oid(sequence_oid, call_postgres([&] { return getOwnedSequences(table_oid); })) {
     if (!is_unlogged(sequence_oid)) continue;
@@ -84,32 +95,48 @@ void make_sequences_logged(Oid table_oid) {
   }
 }
 
+void require_ownership(Oid table_oid, Oid role_oid) {
+  if (call_postgres([&] { return object_ownercheck(RelationRelationId, table_oid, role_oid); }))
+    return;
+  throw Error(kInsufficientPrivilege,
+              fmt::format("must be owner of unlogged table \"{}\" to make it logged",
+                          call_postgres([&] { return get_rel_name(table_oid); })),
+              "A crash empties it, but not a distributed table that depends on its rows.",
+              "Let its owner run ALTER TABLE ... SET LOGGED, or create the referencing table with "
+              "USING heap.");
+}
+
 // Locks and adds the table if it is unlogged, and then the unlogged tables that it references: the
 // dump of a logged table with such a key could not be restored. Returns whether any is in use.
-bool collect_unlogged_tables(Oid table_oid, std::set<Oid>& table_oids) {
+bool collect_unlogged_tables(Oid table_oid, Oid role_oid, std::set<Oid>& table_oids) {
   if (!is_unlogged(table_oid) || table_oids.contains(table_oid)) return false;
+  // The first check keeps a role from locking a table that it does not own.
+  require_ownership(table_oid, role_oid);
   const OpenRelation table(table_oid, AccessExclusiveLock);
   if (!is_unlogged(table_oid)) return false;
+  require_ownership(table_oid, role_oid);
   table_oids.insert(table_oid);
   bool is_in_use = table->rd_refcnt > 1 || has_queued_events(table.get());
   List* keys = call_postgres(
       [&] { return static_cast<List*>(copyObjectImpl(RelationGetFKeyList(table.get()))); });
   foreach_node(ForeignKeyCacheInfo, key, keys) {
-    is_in_use |= collect_unlogged_tables(key->confrelid, table_oids);
+    is_in_use |= collect_unlogged_tables(key->confrelid, role_oid, table_oids);
   }
   return is_in_use;
 }
 
-// C-style code. Unlike SET LOGGED, this accepts a cycle of foreign keys and another role's table,
+// C-style code. Unlike SET LOGGED, this accepts a cycle of foreign keys,
 // and keeps the row versions of a heap table that older snapshots see.
-void rewrite_as_logged(Oid table_oid) {
+void rewrite_table(Oid table_oid, char persistence) {
+  // The expressions of an index may run queries.
+  PushActiveSnapshot(GetTransactionSnapshot());
   Relation table = table_open(table_oid, NoLock);
   const FormData_pg_class entry = *table->rd_rel;
   // Autovacuum must not remove the values of the dead versions that are copied.
   if (entry.reltoastrelid != InvalidOid) LockRelationOid(entry.reltoastrelid, AccessExclusiveLock);
   TransferPredicateLocksToHeapRelation(table);
-  const Oid copy_oid = make_new_heap(table_oid, entry.reltablespace, entry.relam,
-                                     RELPERSISTENCE_PERMANENT, AccessExclusiveLock);
+  const Oid copy_oid =
+      make_new_heap(table_oid, entry.reltablespace, entry.relam, persistence, AccessExclusiveLock);
   Relation copy = table_open(copy_oid, NoLock);
   TransactionId frozen_xid = entry.relfrozenxid;
   MultiXactId min_multixact = entry.relminmxid;
@@ -122,15 +149,25 @@ void rewrite_as_logged(Oid table_oid) {
   table_close(copy, NoLock);
   table_close(table, NoLock);
   finish_heap_swap(table_oid, copy_oid, false, false, false, true, frozen_xid, min_multixact,
-                   RELPERSISTENCE_PERMANENT);
+                   persistence);
   CommandCounterIncrement();
+  PopActiveSnapshot();
 }
 
 // Returns false if a table is in use.
-bool try_convert_referenced_tables(Oid constraint_oid) {
+bool try_convert_referenced_tables(Oid constraint_oid, const Conversion& conversion) {
   const auto* key = find_foreign_key(constraint_oid);
-  return key == nullptr || !may_be_distributed(key->conrelid, false) ||
-         may_be_distributed(key->confrelid, false) || try_make_table_logged(key->confrelid);
+  if (key == nullptr) return true;
+  const bool is_needed = conversion.is_referencing_table_logged ||
+                         (key->conenforced && may_be_distributed(key->conrelid, false) &&
+                          !may_be_distributed(key->confrelid, false));
+  return !is_needed || try_make_table_logged(key->confrelid, conversion.role_oid);
+}
+
+void convert_or_postpone(Oid constraint_oid, bool is_referencing_table_logged) {
+  const Conversion conversion{GetUserId(), is_referencing_table_logged};
+  if (!try_convert_referenced_tables(constraint_oid, conversion))
+    postponed_conversions.insert_or_assign(constraint_oid, conversion);
 }
 
 }  // namespace
@@ -142,19 +179,16 @@ bool is_unlogged(Oid relation_oid) {
   });
 }
 
-bool try_make_table_logged(Oid table_oid) {
+bool try_make_table_logged(Oid table_oid, Oid role_oid) {
   std::set<Oid> table_oids;
-  if (collect_unlogged_tables(table_oid, table_oids)) return false;
+  if (collect_unlogged_tables(table_oid, role_oid, table_oids)) return false;
   for (const Oid member_oid : table_oids) {
     call_postgres([&] {
       ereport(NOTICE,
               errmsg("table \"%s\" becomes logged, because a distributed table depends on its rows",
                      get_rel_name(member_oid)),
               errdetail("A crash empties an unlogged heap table, but not a distributed one."));
-      // The expressions of an index may run queries.
-      PushActiveSnapshot(GetTransactionSnapshot());
-      rewrite_as_logged(member_oid);
-      PopActiveSnapshot();
+      rewrite_table(member_oid, RELPERSISTENCE_PERMANENT);
     });
     make_sequences_logged(member_oid);
   }
@@ -178,14 +212,39 @@ void reset_owned_sequence_logs(Oid table_oid) {
   });
 }
 
+bool try_suspend_logging(Oid table_oid) {
+  {
+    const OpenRelation table(table_oid, AccessExclusiveLock);
+    if (table->rd_rel->relkind != RELKIND_RELATION || !RelationIsPermanent(table.get()) ||
+        table->rd_refcnt > 1 || has_queued_events(table.get())) {
+      return false;
+    }
+  }
+  call_postgres([&] { rewrite_table(table_oid, RELPERSISTENCE_UNLOGGED); });
+  return true;
+}
+
+void resume_logging(Oid table_oid) {
+  List* keys = call_postgres([&] {
+    CommandCounterIncrement();
+    Relation table = table_open(table_oid, NoLock);
+    CheckTableNotInUse(table, "ALTER TABLE");
+    auto* copied_keys = static_cast<List*>(copyObjectImpl(RelationGetFKeyList(table)));
+    table_close(table, NoLock);
+    rewrite_table(table_oid, RELPERSISTENCE_PERMANENT);
+    return copied_keys;
+  });
+  make_sequences_logged(table_oid);
+  foreach_node(ForeignKeyCacheInfo, key, keys) convert_or_postpone(key->conoid, true);
+}
+
 void make_referenced_table_logged(Oid constraint_oid) {
-  if (!try_convert_referenced_tables(constraint_oid))
-    postponed_constraint_oids.insert(constraint_oid);
+  convert_or_postpone(constraint_oid, false);
 }
 
 void convert_postponed_tables() {
-  for (const Oid constraint_oid : std::exchange(postponed_constraint_oids, {})) {
-    if (try_convert_referenced_tables(constraint_oid)) continue;
+  for (const auto& [constraint_oid, conversion] : std::exchange(postponed_conversions, {})) {
+    if (try_convert_referenced_tables(constraint_oid, conversion)) continue;
     throw_error(
         kObjectInUse,
         "the table that constraint \"{}\" references cannot become logged, because it is in use",
@@ -193,7 +252,7 @@ void convert_postponed_tables() {
   }
 }
 
-void discard_postponed_tables() { postponed_constraint_oids.clear(); }
+void discard_postponed_tables() { postponed_conversions.clear(); }
 
 std::vector<Oid> list_foreign_key_constraints(Relation table) {
   std::vector<Oid> constraint_oids;

@@ -14,8 +14,14 @@ namespace mpp {
 bool is_unlogged(Oid relation_oid);
 
 // Makes the table logged, and the tables that it references. Returns false, and changes none, if
-// one has an open cursor or queued trigger events.
-bool try_make_table_logged(Oid table_oid);
+// one has an open cursor or queued trigger events. Throws unless the role owns them all.
+bool try_make_table_logged(Oid table_oid, Oid role_oid);
+
+// Makes a logged table unlogged for one statement, so that PostgreSQL accepts a key to an unlogged
+// table. Returns false, and changes nothing, if it is in use.
+bool try_suspend_logging(Oid table_oid);
+// Must follow before the statement ends. The referenced tables become logged by the commit.
+void resume_logging(Oid table_oid);
 
 // `relation_oid` is a table or a sequence that a statement has created or altered. Makes the
 // sequences logged that belong to an unlogged distributed table.

@@ -11,6 +11,7 @@
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
 #include "coordinator/ddl/later_foreign_keys.h"
+#include "coordinator/ddl/stored_size_functions.h"
 #include "coordinator/ddl/subscriptions.h"
 #include "coordinator/ddl/unlogged_tables.h"
 #include "postgres/postgres_objects.h"
@@ -141,7 +142,6 @@ void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
     }
   }
   force_type_rewrites(statement);
-  run_outside_statement([&] { prepare_later_foreign_keys(*statement); });
 }
 
 // A new key needs a rewrite. Upgrading PostgreSQL's ShareLock for it could deadlock with the
@@ -220,6 +220,15 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
     if (result.is_empty()) return nullptr;
     return make_in_context<PlacementOptions>(CurrentMemoryContext, std::move(result));
   });
+  update_compared_size_functions(statement);
+  Oid suspended_table_oid = InvalidOid;
+  if (IsA(statement, AlterTableStmt)) {
+    call_cpp([&] {
+      run_outside_statement([&] {
+        suspended_table_oid = prepare_later_foreign_keys(*castNode(AlterTableStmt, statement));
+      });
+    });
+  }
   if (IsA(statement, AlterTableStmt) &&
       castNode(AlterTableStmt, statement)->objtype == OBJECT_TYPE) {
     call_cpp([&] {
@@ -229,9 +238,9 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
   } else {
     next_stage(call);
   }
-  DdlStatement* current = get_current_statement();
-  if (current == nullptr) return;
   call_cpp([&] {
+    DdlStatement* current = get_current_statement();
+    if (current == nullptr) return;
     if (options != nullptr) {
       const RangeVar* name = castNode(AlterTableStmt, statement)->relation;
       const Oid table_oid = find_relation(name);
@@ -247,6 +256,8 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
       current->note_attached_partition(table_oid);
     if (call.context != PROCESS_UTILITY_SUBCOMMAND) current->finish();
   });
+  if (suspended_table_oid != InvalidOid)
+    call_cpp([&] { run_outside_statement([&] { resume_logging(suspended_table_oid); }); });
 }
 
 }  // namespace

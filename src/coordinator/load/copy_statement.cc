@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
@@ -316,6 +317,8 @@ std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
       table_oid = RelationGetRelid(relation);
       statement.query = make_table_query(parse_state, statement, relation);
       statement.relation = nullptr;
+    } else {
+      call_cpp([&] { check_conversion_is_visible(relation, GetActiveSnapshot()); });
     }
     table_close(relation, NoLock);
   }
