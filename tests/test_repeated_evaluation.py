@@ -398,20 +398,21 @@ def test_stable_function_does_not_sort_random_values(events):
     events.assert_same_result("SELECT max(draw_value(n)) > 0.1 FROM generate_series(1, 20) n")
 
 
-@pytest.mark.xfail(
-    # The same data node may answer first each time.
-    strict=False,
-    raises=AssertionError,
-    reason="PL/pgSQL evaluates a simple expression without an executor",
-)
-def test_stable_function_has_one_result_in_a_plpgsql_expression(events):
+def test_stable_function_has_one_result_outside_an_executor(events):
     events.execute(
         """CREATE FUNCTION find_first(int) RETURNS int STABLE LANGUAGE sql AS
                'SELECT id FROM events WHERE key = $1 LIMIT 1';
+           CREATE FUNCTION compare_first(int) RETURNS bool STABLE LANGUAGE plpgsql AS
+               'BEGIN RETURN (SELECT id FROM events WHERE key = $1 LIMIT 1) = find_first($1); END';
            CREATE FUNCTION is_consistent(int) RETURNS bool VOLATILE LANGUAGE plpgsql AS
-               'BEGIN RETURN find_first($1) = find_first($1); END'"""
+               'BEGIN RETURN find_first($1) = find_first($1) AND compare_first($1); END';
+           CREATE PROCEDURE compare(a int, b int, OUT is_equal bool) LANGUAGE sql AS 'SELECT a = b';
+           PREPARE compare (int, int) AS SELECT $1 = $2"""
     )
     events.assert_same_result("SELECT every(is_consistent(n)) FROM generate_series(0, 59) n")
+    for key in range(30):
+        events.assert_same_result(f"CALL compare(find_first({key}), find_first({key}), NULL)")
+        events.assert_same_result(f"EXECUTE compare (find_first({key}), find_first({key}))")
 
 
 def test_partition_pruning_gets_the_result_of_the_filter(events):

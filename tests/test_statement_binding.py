@@ -259,20 +259,6 @@ def test_snapshot_with_two_rows_of_one_key_keeps_both(connect):
         assert sorted(reader.execute(query).fetchall()) == expected_rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stable expression is folded once")
-def test_cursor_follows_a_changed_setting(oracle):
-    oracle.execute("CREATE TABLE orders AS SELECT generate_series(1, 2) AS id")
-    oracle.execute(
-        """BEGIN; SET LOCAL app.region = 'north';
-           DECLARE report CURSOR FOR SELECT current_setting('app.region') FROM orders;
-           FETCH report; SET LOCAL app.region = 'south'"""
-    )
-    try:
-        oracle.assert_same_result("FETCH report")
-    finally:
-        oracle.execute("ROLLBACK")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of the extension reads it")
 def test_older_snapshot_does_not_see_a_new_heap_table_as_empty(connect):
     owner, analyst = connect(), connect()
@@ -283,13 +269,23 @@ def test_older_snapshot_does_not_see_a_new_heap_table_as_empty(connect):
         assert analyst.execute("TABLE orders").fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generic plan seems as cheap")
-def test_prepared_statement_locks_only_its_partition(connection):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT count(*) FROM sales WHERE month = $1",
+        "SELECT ARRAY(SELECT max) FROM (SELECT max(year) FROM sales WHERE month = $1) latest",
+        "INSERT INTO archive SELECT * FROM sales WHERE month = $1",
+        "UPDATE sales SET year = 1 WHERE month = $1",
+        "DELETE FROM archive USING sales WHERE sales.month = $1 AND archive.year = sales.year",
+    ],
+)
+def test_prepared_statement_locks_only_its_partition(connection, statement):
     connection.execute(
         f"""{SUBPARTITIONS};
-            INSERT INTO sales SELECT 1, 1 + n % 2 FROM generate_series(1, 100000) n;
+            INSERT INTO sales SELECT 1, 1 + n % 2 FROM generate_series(1, 1000) n;
+            CREATE TABLE archive (LIKE sales);
             ANALYZE sales;
-            PREPARE report (int) AS SELECT count(*) FROM sales WHERE month = $1"""
+            PREPARE report (int) AS {statement}"""
     )
     for _ in range(10):
         connection.execute("EXECUTE report (1)")
@@ -298,3 +294,13 @@ def test_prepared_statement_locks_only_its_partition(connection):
         assert not connection.execute(
             "SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'february'::regclass"
         ).fetchall()
+
+
+def test_prepared_statement_that_prunes_nothing_gets_a_generic_plan(connection):
+    connection.execute(
+        f"{SUBPARTITIONS}; PREPARE report (int) AS SELECT count(*) FROM sales WHERE month + 1 = $1"
+    )
+    for _ in range(10):
+        connection.execute("EXECUTE report (1)")
+    plan_counts = "SELECT generic_plans FROM pg_prepared_statements WHERE name = 'report'"
+    assert connection.execute(plan_counts).fetchall() == [(5,)]

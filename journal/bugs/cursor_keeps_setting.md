@@ -1,8 +1,16 @@
 # A cursor keeps a setting's value from its first fetch
 
 - **Found by:** The independent test of clients.
-- **Symptom:** After a SET, the later rows of a cursor have the old result of `current_setting()`.
-- **Cause:** Stable expressions are evaluated once, as PostgreSQL itself does for an index condition.
-- **Fix:** Open. Evaluating each fetched row anew would take every cursor with a time zone or a setting off
-  the data nodes.
-- **Test:** The expected failure `test_cursor_follows_a_changed_setting` in `tests/test_statement_binding.py`.
+- **Symptom:** After a SET, the later rows of a cursor have the old result of `current_setting()`, or of a
+  cast that reads `TimeZone`.
+- **Cause:** The engine computes the select list ahead of the fetches, and folds stable expressions once.
+- **Fix:** If the first fetch of a portal has a row limit, the scan rewrites its query: the engine returns the
+  operands of the stable result columns, also through views, CTEs and UNION ALL, and the session evaluates
+  those columns for each fetched row. Joins, filters and aggregates stay on the nodes, and a statement that
+  is read whole is unchanged. `docs/sql.md` lists what is still computed in advance.
+- **Rejected:** Splitting the plan of a `DECLARE` at planning time misses JDBC's portals, whose plans look like
+  any other, and moves the join of a view to the coordinator. Restarting after a SET cannot tell which rows
+  were returned, because their values change. PostgreSQL has no cheap test for a changed setting either.
+- **Also fixed:** `FETCH 0` declared that all rows would be read, so the next fetch could raise the error of
+  a later row.
+- **Test:** `tests/test_cursor_settings.py`.

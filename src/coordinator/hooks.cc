@@ -44,6 +44,7 @@ extern "C" {
 #include "optimizer/plancat.h"
 #include "optimizer/planner.h"
 #include "parser/analyze.h"
+#include "tcop/pquery.h"
 }
 
 namespace mpp {
@@ -80,7 +81,8 @@ void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
 }
 
 bool needs_function_hook(Oid function_oid) {
-  return (previous_hooks.needs_function_hook != nullptr &&
+  return is_tracked_function(function_oid) ||
+         (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
          is_page_function(function_oid);
@@ -89,6 +91,7 @@ bool needs_function_hook(Oid function_oid) {
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
   call_if_set(previous_hooks.observe_function, event, function, hook_state);
   track_page_function(event, *function);
+  track_function_call(event);
 }
 
 PlannedStmt* run_postgres_planner(PlannerCall call) {
@@ -150,12 +153,16 @@ void run_as_modification(const QueryDesc* query, absl::FunctionRef<void()> run) 
 }
 
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  if (row_limit != 0) {
-    apply_row_limit(query->planstate);
-  } else if (EngineScan* scan = find_engine_scan(query->planstate)) {
-    scan->expect_all_rows();
+  if (row_limit != 0) apply_row_limit(query->planstate);
+  if (!ScanDirectionIsNoMovement(direction)) {
+    if (EngineScan* scan = find_engine_scan(query->planstate); scan != nullptr && row_limit == 0) {
+      scan->expect_all_rows();
+    }
+    if (ActivePortal != nullptr && ActivePortal->queryDesc == query) {
+      start_cursor_fetch(query->planstate, row_limit != 0 && !query->already_executed);
+    }
+    install_row_prefetch(query, row_limit == 0);
   }
-  if (!ScanDirectionIsNoMovement(direction)) install_row_prefetch(query, row_limit == 0);
   avoid_workers_after_write(query);
   run_with_statement_snapshot([&] {
     run_as_modification(query, [&] {
@@ -230,7 +237,10 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
                     void* argument) {
   call_if_set(previous_hooks.observe_object, access, class_oid, object_oid, column_number,
               argument);
-  if (access == OAT_FUNCTION_EXECUTE) request_function_confirmation(object_oid);
+  if (access == OAT_FUNCTION_EXECUTE) {
+    request_function_confirmation(object_oid);
+    note_function_initialization(object_oid);
+  }
   if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
   note_object_access(access, class_oid, object_oid, column_number);
   if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0) {

@@ -103,6 +103,7 @@ Plan* make_modify_scan(Plan* change_scan, const ChangeLayout& layout, int max_se
   Plan* plan = &scan->scan.plan;
   innerPlan(plan) = postgres_plan;
   plan->plan_rows = postgres_plan->plan_rows;
+  plan->total_cost = change_scan->total_cost;
   foreach_node(TargetEntry, returned, postgres_plan->targetlist) {
     TargetEntry* target = flatCopyTargetEntry(returned);
     target->expr = as<Expr>(makeVarFromTargetEntry(INNER_VAR, returned));

@@ -102,6 +102,13 @@ void visit_descendants(void* node, absl::FunctionRef<void(Node*, Index depth)> v
   });
 }
 
+void visit_numbered_nodes(Query* query, absl::FunctionRef<void(Node*, int number)> visit) {
+  int node_count = 0;
+  visit_descendants(query, [&](Node* node, Index) {
+    if (IsA(node, RangeTblEntry) || IsA(node, CommonTableExpr)) visit(node, node_count++);
+  });
+}
+
 Node* transform_children(Node* node, absl::FunctionRef<Node*(Node*)> transform) {
   Callback<Node*> callback{transform};
   Node* result = call_postgres(

@@ -39,6 +39,9 @@ bool has_descendant(void* node, absl::FunctionRef<bool(Node*, Index depth)> pred
 
 void visit_descendants(void* node, absl::FunctionRef<void(Node*, Index depth)> visit);
 
+// Visits the range table entries and CTEs below `query`. Their numbers identify them in each copy.
+void visit_numbered_nodes(Query* query, absl::FunctionRef<void(Node*, int number)> visit);
+
 // Returns a copy of the expression `node` whose non-null children are replaced by `transform`.
 Node* transform_children(Node* node, absl::FunctionRef<Node*(Node*)> transform);
 

@@ -160,12 +160,8 @@ Node* copy_restrictions(Query* query, int index) {
 // A plan holds a copy of the Query, so a position identifies a node where a pointer would not.
 int Binder::get_node_number(void* identity) {
   if (node_numbers_.empty()) {
-    int node_count = 0;
-    visit_descendants(root_, [&](Node* node, Index) {
-      if (IsA(node, RangeTblEntry) || IsA(node, CommonTableExpr)) {
-        node_numbers_.try_emplace(node, node_count++);
-      }
-    });
+    visit_numbered_nodes(root_,
+                         [&](Node* node, int number) { node_numbers_.try_emplace(node, number); });
   }
   const auto entry = node_numbers_.find(identity);
   return entry == node_numbers_.end() ? -1 : entry->second;

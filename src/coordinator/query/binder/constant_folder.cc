@@ -113,6 +113,11 @@ Node* inline_expressions(Node* node, void* root) {
 
 }  // namespace
 
+bool is_foldable(Node* node) {
+  return is_replaceable(node) && !depends_on_row(node) &&
+         !call_postgres([&] { return contain_volatile_functions(node); });
+}
+
 void check_execute_privileges(Node* node, Oid role_oid) {
   call_postgres([&] {
     if (const Oid function_oid = find_forbidden_function(node, role_oid)) {
@@ -170,8 +175,7 @@ Node* ConstantFolder::simplify(Node* expression) {
 
 Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
   if (IsA(node, Var) || IsA(node, Const) || IsA(node, Query)) return node;
-  if (is_replaceable(node) && !depends_on_row(node) &&
-      !call_postgres([&] { return contain_volatile_functions(node); })) {
+  if (is_foldable(node)) {
     if (plan_state_ == nullptr) {
       visit_descendants(node, [&](Node* part, Index) { check_privileges(part); });
       return as_node(call_postgres(

@@ -12,6 +12,9 @@ extern "C" {
 
 namespace mpp {
 
+// Returns whether `node` is a parameter or a stable expression that reads no column.
+bool is_foldable(Node* node);
+
 // Raises 42501 if `node` itself calls a function that `role_oid` may not execute.
 void check_execute_privileges(Node* node, Oid role_oid);
 

@@ -120,6 +120,32 @@ EngineScan* find_engine_scan(PlanState* node) {
   return is_engine_scan ? get_state(node).engine_scan : nullptr;
 }
 
+void start_cursor_fetch(PlanState* node, bool defers_columns) {
+  if (node == nullptr) return;
+  check_stack_depth();
+  if (EngineScan* scan = find_engine_scan(node)) {
+    return call_cpp([&] { scan->start_fetch(defers_columns); });
+  }
+  switch (nodeTag(node)) {
+    case T_AppendState:
+      for (int index = 0; index < as<AppendState>(node)->as_nplans; ++index) {
+        start_cursor_fetch(as<AppendState>(node)->appendplans[index], defers_columns);
+      }
+      return;
+    case T_SubqueryScanState:
+      return start_cursor_fetch(as<SubqueryScanState>(node)->subplan, defers_columns);
+    case T_HashJoinState:
+    case T_LimitState:
+    case T_MaterialState:
+    case T_NestLoopState:
+    case T_ProjectSetState:
+    case T_ResultState:
+      return start_cursor_fetch(outerPlanState(node), defers_columns);
+    default:
+      return;
+  }
+}
+
 const CustomScanMethods kQueryScanMethods{"MppQuery", create_scan_state};
 const CustomScanMethods kTableScanMethods{"MppTableScan", create_scan_state};
 

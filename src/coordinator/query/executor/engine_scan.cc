@@ -79,12 +79,7 @@ EngineScan::EngineScan(CustomScanState* state, ExprState* filter)
   if (is_table_scan()) {
     set_node_filter_count(list_length(node_->custom_exprs));
   } else {
-    List* numbers = NIL;
-    for (int number = 1; number <= state->ss.ss_ScanTupleSlot->tts_tupleDescriptor->natts;
-         ++number) {
-      numbers = call_postgres([&] { return lappend_int(numbers, number); });
-    }
-    set_emitted_columns(numbers);
+    emit_all_columns();
   }
   const EState* executor = state->ss.ps.state;
   if (executor->es_epq_active == nullptr) {
@@ -107,7 +102,7 @@ void EngineScan::set_emitted_columns(List* attribute_numbers) {
   attribute_numbers_ = attribute_numbers;
   slot_indexes_.clear();
   converters_.clear();
-  TupleDesc descriptor = state_->ss.ss_ScanTupleSlot->tts_tupleDescriptor;
+  TupleDesc descriptor = get_batch_slot()->tts_tupleDescriptor;
   foreach_int(number, attribute_numbers) {
     const int index = number == SelfItemPointerAttributeNumber ? -1 : number - 1;
     slot_indexes_.push_back(index);
@@ -115,6 +110,37 @@ void EngineScan::set_emitted_columns(List* attribute_numbers) {
                                  ? Type{TypeId::kInt64}
                                  : get_engine_type(TupleDescAttr(descriptor, index)->atttypid, -1));
   }
+}
+
+void EngineScan::emit_all_columns() {
+  List* numbers = NIL;
+  for (int number = 1; number <= get_batch_slot()->tts_tupleDescriptor->natts; ++number) {
+    numbers = call_postgres([&] { return lappend_int(numbers, number); });
+  }
+  set_emitted_columns(numbers);
+}
+
+void EngineScan::defer_columns() {
+  const MemoryContextScope scope(state_->ss.ps.state->es_query_cxt);
+  List* source_numbers = NIL;
+  foreach_ptr(List, source, get_field<List>(query_fields_, kPostgresSourcesField)) {
+    const int number = intVal(list_nth(source, kNodeNumberField));
+    source_numbers = call_postgres([&] { return lappend_int(source_numbers, number); });
+  }
+  const std::optional<DeferredColumns> columns =
+      defer_stable_columns(get_field<Query>(query_fields_, kQueryField), source_numbers);
+  if (!columns) return;
+  projection_ = std::make_unique<FetchProjection>(*columns, state_->ss);
+  query_fields_ = call_postgres([&] { return list_copy(query_fields_); });
+  lfirst(list_nth_cell(query_fields_, kQueryField)) = columns->operand_query;
+  emit_all_columns();
+}
+
+void EngineScan::start_fetch(bool defers_columns) {
+  if (defers_columns && !is_table_scan() && !has_started_ && !projection_) {
+    context_.run_in_context([&] { defer_columns(); });
+  }
+  if (projection_) projection_->start_fetch();
 }
 
 void EngineScan::set_node_filter_count(int filter_count) {
@@ -573,6 +599,10 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
         receiver_->receive_batch(batch_);
       } while (fetch_batch());
       return;
+    }
+    if (projection_) {
+      store_row(batch_, next_row_index_++, ExecClearTuple(get_batch_slot()));
+      return projection_->project_row();
     }
     EngineScan& source = get_row_source();
     source.store_row(batch_, next_row_index_++, slot);

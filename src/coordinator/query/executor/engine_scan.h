@@ -7,6 +7,7 @@
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/query/executor/batch_store.h"
+#include "coordinator/query/executor/fetch_projection.h"
 #include "coordinator/query/executor/postgres_statement.h"
 #include "coordinator/query/executor/statement_context.h"
 #include "execution/operators/returned_rows.h"
@@ -72,6 +73,9 @@ class EngineScan {
   void set_receiver(std::unique_ptr<BatchReceiver> receiver) { receiver_ = std::move(receiver); }
   // Declares that all rows will be fetched, so that the error of a late row is not speculative.
   void expect_all_rows() { may_stop_early_ = false; }
+  // Called before each fetch from a cursor whose rows stream from this scan. With `defers_columns`,
+  // its stable columns are evaluated at the fetch of their row from now on.
+  void start_fetch(bool defers_columns);
   // For a table scan that emits ctid: the rows with other locators need not be returned.
   // Precondition: no row was fetched.
   void restrict_to_rows(std::vector<int64_t> locators) { needed_locators_ = std::move(locators); }
@@ -102,6 +106,12 @@ class EngineScan {
  private:
   [[nodiscard]] bool is_table_scan() const { return state_->ss.ss_currentRelation != nullptr; }
   void set_emitted_columns(List* attribute_numbers);
+  void emit_all_columns();
+  // Returns the slot that has the columns of a batch.
+  [[nodiscard]] TupleTableSlot* get_batch_slot() const {
+    return projection_ ? projection_->get_operand_slot() : state_->ss.ss_ScanTupleSlot;
+  }
+  void defer_columns();
   // Leaves all but the first `filter_count` filters of a plain table scan to the session.
   void set_node_filter_count(int filter_count);
   [[nodiscard]] bool has_session_filters() const {
@@ -158,6 +168,8 @@ class EngineScan {
   // Per column of a batch: its index in the scan slot, or -1 for the row locator.
   std::vector<int> slot_indexes_;
   std::vector<DatumConverter> converters_;
+  // Set if the query in `query_fields_` returns the operands of the scan's columns.
+  std::unique_ptr<FetchProjection> projection_;
   // Empty if all rows are needed.
   std::vector<int64_t> needed_locators_;
 
@@ -205,5 +217,7 @@ class EngineScan {
 
 // Returns the state of `node` if it is one of the two CustomScans, else null.
 EngineScan* find_engine_scan(PlanState* node);
+// Calls start_fetch() for the scans below `node` whose rows reach it one by one. C-style code.
+void start_cursor_fetch(PlanState* node, bool defers_columns);
 
 }  // namespace mpp

@@ -1,11 +1,18 @@
 #include "coordinator/query/executor/rescans.h"
 
+#include <utility>
+#include <vector>
+
 #include "coordinator/query/postgres_tree.h"
 
 extern "C" {
+#include "access/htup_details.h"
+#include "catalog/pg_language_d.h"
+#include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "nodes/extensible.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -17,6 +24,10 @@ struct RunningStatement {
 };
 
 RunningStatement running_statement;
+// For each tracked call that is running: the snapshot of its caller's statement.
+std::vector<Snapshot> caller_snapshots;
+// The function that the executor is about to look up.
+Oid initialized_function_oid = InvalidOid;
 
 // Searches the descendants of `plan` that run at most once if `plan` does.
 bool find_single_run(const PlannedStmt& statement, Plan* plan, const Plan* node) {
@@ -89,6 +100,34 @@ void track_utility_run(const Node* statement, absl::FunctionRef<void()> run) {
       (IsA(statement, CopyStmt) && reinterpret_cast<const CopyStmt*>(statement)->is_from);
   if (!evaluates_rows || !ActiveSnapshotSet()) return run();
   track_statement_run(GetActiveSnapshot(), run);
+}
+
+void note_function_initialization(Oid function_oid) { initialized_function_oid = function_oid; }
+
+// The planner asks the same hook, and would not inline a function that needs it.
+bool is_tracked_function(Oid function_oid) {
+  if (std::exchange(initialized_function_oid, InvalidOid) != function_oid ||
+      function_oid < FirstNormalObjectId) {
+    return false;
+  }
+  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  const bool is_tracked = function->provolatile != PROVOLATILE_VOLATILE && !function->proretset &&
+                          function->prolang != INTERNALlanguageId &&
+                          function->prolang != ClanguageId;
+  ReleaseSysCache(tuple);
+  return is_tracked;
+}
+
+void track_function_call(FmgrHookEventType event) {
+  if (event == FHET_START) {
+    call_cpp([] { caller_snapshots.push_back(running_statement.snapshot); });
+    if (ActiveSnapshotSet()) running_statement.snapshot = GetActiveSnapshot();
+    return;
+  }
+  running_statement.snapshot = caller_snapshots.back();
+  caller_snapshots.pop_back();
 }
 
 bool is_in_stable_function() { return running_statement.is_in_stable_function; }

@@ -18,6 +18,12 @@ bool is_scanned_once(const EState& executor, const Plan* node);
 void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run);
 // The same for the utility `statement`, if it evaluates expressions for each row of a table.
 void track_utility_run(const Node* statement, absl::FunctionRef<void()> run);
+// A stable function may be called outside a statement, as in a simple expression of PL/pgSQL. Each
+// call therefore counts as a statement with the active snapshot. These are the stages of the object
+// access hook, needs_fmgr_hook and fmgr_hook. C-style code.
+void note_function_initialization(Oid function_oid);
+bool is_tracked_function(Oid function_oid);
+void track_function_call(FmgrHookEventType event);
 // Returns whether the running statement has the snapshot of an enclosing one, as in a stable
 // function. That statement may call the function again, and expects the same result.
 bool is_in_stable_function();

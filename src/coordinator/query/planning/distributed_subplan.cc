@@ -206,6 +206,16 @@ List* make_placeholder_targets(const RangeTblEntry& entry, int index) {
   return targets;
 }
 
+Cost estimate_subplan_cost(const DistributedSubplan& subplan) {
+  // Far above the planning cost that the plan cache charges for a table.
+  constexpr Cost kCostPerTable = 100;
+  int table_count = list_length(get_field<List>(subplan.fields, kRelationOidsField));
+  foreach_ptr(List, source, get_field<List>(subplan.fields, kPostgresSourcesField)) {
+    table_count += list_length(get_field<PlannedStmt>(source, kStatementField)->relationOids);
+  }
+  return kCostPerTable * table_count;
+}
+
 Plan* add_query_scan(PlannedStmt* statement, const DistributedSubplan& subplan) {
   RangeTblEntry* entry = make_placeholder_entry(subplan);
   statement->rtable = lappend(statement->rtable, entry);
@@ -216,6 +226,7 @@ Plan* add_query_scan(PlannedStmt* statement, const DistributedSubplan& subplan) 
   scan->custom_scan_tlist = make_placeholder_targets(*entry, index);
   scan->custom_relids = bms_make_singleton(index);
   scan->scan.plan.targetlist = make_result_targets(subplan, *entry, INDEX_VAR);
+  scan->scan.plan.total_cost = estimate_subplan_cost(subplan);
   add_subplan_dependencies(statement, subplan);
   return &scan->scan.plan;
 }

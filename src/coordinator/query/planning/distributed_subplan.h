@@ -27,6 +27,10 @@ bool can_distribute(Query* query, const char** reason);
 // As can_distribute(), but returns the subplan or null. The subplan keeps a reference to `query`.
 DistributedSubplan* try_distribute(Query* query, const char** reason);
 
+// The plan cache compares this cost. It keeps custom plans for a statement whose parameters prune
+// partitions, all of which a generic plan would lock.
+Cost estimate_subplan_cost(const DistributedSubplan& subplan);
+
 // Returns the scan that runs `subplan`, and adds its range table entries and its dependencies.
 Plan* add_query_scan(PlannedStmt* statement, const DistributedSubplan& subplan);
 

@@ -69,6 +69,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
   PlannedStmt* statement = run_postgres_planner(call, next_stage, split.fallback_reason);
   foreach_ptr(DistributedSubplan, subplan, split.subplans) {
     add_subplan_dependencies(statement, *subplan);
+    statement->planTree->total_cost += estimate_subplan_cost(*subplan);
   }
   return statement;
 }
