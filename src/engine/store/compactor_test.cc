@@ -159,6 +159,8 @@ TEST_F(CompactorTest, DeletionRecordsOfOneSegmentAreConsolidated) {
     call<WriteRowsReply>(WriteRows{transaction, replica, schema, {first_row_id + offset}});
     commit(transaction);
     synchronize();
+    // Waits for the background cleanup. The empty schema names no storage to merge.
+    call<EmptyReply>(CompactStorage{});
   }
   EXPECT_LT(disk.get_records().size(), 150);
   restart();
