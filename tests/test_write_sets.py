@@ -68,7 +68,7 @@ def test_each_replica_alone_has_the_result_of_random_transactions(cluster):
 
 def test_commit_fails_if_its_leader_is_replaced_after_voting(start_cluster):
     # Half of the nodes must flush the leader's removal, and the paused follower cannot.
-    cluster = start_cluster(4, SETTINGS, has_mirrors=True)
+    cluster = start_cluster(4, {**SETTINGS, "mpp.repair_delay": "1s"}, has_mirrors=True)
     cluster.execute("CREATE TABLE counter (value int) WITH (mpp.replicated)")
     cluster.execute("INSERT INTO counter VALUES (0)")
     leader_name = cluster.fetch_value("SELECT node FROM mpp.shards WHERE shard = -1 AND is_leader")
@@ -87,9 +87,12 @@ def test_commit_fails_if_its_leader_is_replaced_after_voting(start_cluster):
             commit.result()
     cluster.execute("UPDATE counter SET value = value + 10")
     cluster.start(leader)
-    wait_for_balance(cluster)
-    follower.kill()
-    wait_for_removal(cluster, follower)
+    # Finally, only the former leader can answer.
+    for node in cluster.data_nodes:
+        if node is not leader:
+            wait_for_balance(cluster)
+            node.kill()
+            wait_for_removal(cluster, node)
     assert cluster.execute("TABLE counter") == [(10,)]
 
 

@@ -288,7 +288,9 @@ TEST(ShardControllerTest, SlowNodesAreReplacedUntilTheyRecover) {
   EXPECT_EQ(cluster.count_replicas(1), 8);
   for (const NodeIndex index : {0, 3, 4, 5, 6, 7})
     cluster.nodes[index].connection.flush_latency = 5ms;
-  cluster.run_with_all_copies(25s);
+  cluster.run_with_all_copies(10s);
+  EXPECT_EQ(cluster.count_leaderships(1), 0);
+  cluster.run_with_all_copies(15s);
   EXPECT_EQ(cluster.count_replicas(1), 0);
   EXPECT_EQ(cluster.count_replicas(2), 0);
   // The two nodes had 16 replicas, and are evicted one after the other, so the plan changes twice.
