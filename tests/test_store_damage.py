@@ -2,13 +2,14 @@
 
 import os
 import shutil
+import signal
 
 import psycopg
 import pytest
 
 from harness import run_mppctl, wait_until
 from harness.commands import get_mppctl_error
-from harness.shards import list_copy_counts, list_segment_files, wait_for_balance
+from harness.shards import flip_middle_bit, list_copy_counts, list_segment_files, wait_for_balance
 
 PAGE_BYTES = 8192
 RECORD_TABLES = ("records", "record_copies")
@@ -81,6 +82,40 @@ def test_node_with_a_damaged_toast_index_is_copied_again(start_cluster, is_missi
     wait_for_balance(cluster)
     cluster.stop(cluster.data_nodes[1])
     assert cluster.execute(TOTALS) == totals
+
+
+def test_node_without_records_keeps_the_last_intact_files(start_cluster):
+    cluster = start_cluster(2, {"mpp.scrub_rate": 0}, has_mirrors=True)
+    node, mirror = cluster.data_nodes
+    cluster.execute("""CREATE TABLE notes WITH (mpp.distributed_by = 'id') AS
+        SELECT id, md5(id::text) AS note FROM generate_series(1, 200000) id""")
+    create_shipments(cluster)
+    query = "SELECT count(DISTINCT note), sum(id) FROM notes"
+    damage_record_pages(cluster, bytes(PAGE_BYTES))
+    flip_middle_bit(list_segment_files(mirror)[0])
+    # The files must also survive a restart, at which the node's new records are current.
+    node.arm_fault("replica_after_round", "crash")
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=5", check=False)
+    node.wait_for_fault("replica_after_round")
+    wait_for_balance(cluster)
+    wait_until(lambda: not (node.data_directory / "mpp_segments/salvaged").exists())
+    cluster.stop(mirror)
+    assert cluster.execute(query) == [(200000, 20000100000)]
+
+
+def test_replacement_of_a_record_table_does_not_wait_for_a_backup(start_cluster):
+    cluster = start_cluster(1)
+    node = cluster.data_nodes[0]
+    totals = create_shipments(cluster)
+    cluster.execute("DELETE FROM mpp_internal.records WHERE get_byte(value, 1) = 4", node)
+    with cluster.connect(node) as backup:
+        backup.execute("BEGIN; LOCK mpp_internal.records IN ACCESS SHARE MODE")
+        node.kill("pg_mpp engine", signal.SIGTERM)
+        rows = wait_until(lambda: cluster.execute(TOTALS), ignored_errors=(psycopg.Error,))
+        assert rows == totals
+        # Its snapshot would show the new table as empty.
+        with pytest.raises(psycopg.OperationalError):
+            backup.execute("TABLE mpp_internal.records")
 
 
 def test_only_replica_with_a_zeroed_record_page_is_refused(start_cluster):

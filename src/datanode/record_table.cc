@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <csignal>
 #include <ranges>
 
 #include "postgres/datum_conversion.h"
@@ -15,8 +16,13 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "commands/comment.h"
 #include "executor/spi.h"
+#include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
+#include "storage/proc.h"
+#include "storage/procarray.h"
+#include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "varatt.h"
@@ -52,6 +58,29 @@ Oid find_table(const char* name) {
   return call_postgres([&] {
     return RangeVarGetRelid(makeRangeVar(pstrdup("mpp_internal"), pstrdup(name), -1), NoLock, true);
   });
+}
+
+// Takes the exclusive lock, and terminates the sessions that are in its way. A backup may hold its
+// lock for any time, and the node could commit nothing meanwhile.
+void preempt_table_lock(Oid table_oid) {
+  constexpr int kRetryMicroseconds = 10'000;
+  LOCKTAG tag;
+  SET_LOCKTAG_RELATION(tag, MyDatabaseId, table_oid);
+  while (!ConditionalLockRelationOid(table_oid, AccessExclusiveLock)) {
+    int holder_count = 0;
+    const VirtualTransactionId* holders =
+        GetLockConflicts(&tag, AccessExclusiveLock, &holder_count);
+    for (const VirtualTransactionId holder : std::span(holders, holder_count)) {
+      const PGPROC* process = ProcNumberGetProc(holder.procNumber);
+      if (process == nullptr) continue;
+      const int pid = process->pid;
+      if (pid == 0 || process->vxid.lxid != holder.localTransactionId) continue;
+      ereport(LOG, errmsg("terminating process %d, whose lock prevents the replacement of table %s",
+                          pid, get_rel_name(table_oid)));
+      kill(pid, SIGTERM);
+    }
+    pg_usleep(kRetryMicroseconds);
+  }
 }
 
 }  // namespace
@@ -126,6 +155,7 @@ void RecordTable::apply_changes(std::span<const RecordChange> changes) {
 }
 
 void RecordTable::replace_records(const RecordTable* source) {
+  call_postgres([this] { preempt_table_lock(table_oid_); });
   execute_statement(fmt::format("TRUNCATE {}", get_qualified_name()));
   if (source != nullptr) {
     execute_statement(

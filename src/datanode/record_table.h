@@ -41,7 +41,8 @@ class RecordTable {
   void visit_records(VisitRecord visit);
   // Precondition: verify_records() has succeeded, or replace_records() has been called.
   void apply_changes(std::span<const RecordChange> changes);
-  // Discards the table's files, and copies the records of `source` unless that is null.
+  // Discards the table's files, and copies the records of `source` unless that is null. Terminates
+  // the sessions that use the table.
   void replace_records(const RecordTable* source);
 
  private:

@@ -17,7 +17,10 @@ struct AnnounceShardMap {
   ShardMap map;
 };
 
-struct ListReplicas {};
+struct ListReplicas {
+  // Every shard has all its replicas, so the node needs none of its SalvagedFiles.
+  bool removes_salvaged_files = false;
+};
 
 struct ReplicaStatus {
   ShardReplica replica;
@@ -34,6 +37,7 @@ struct ListReplicasReply {
   uint64_t free_disk_bytes = 0;
   // The node cannot create segment files, for another reason than a lack of space.
   bool is_unwritable = false;
+  bool has_salvaged_files = false;
 };
 
 // A complete replica of a shard, or of one that was split into it. It may be stale.

@@ -39,8 +39,9 @@ const ReplicaStatus* NodeMonitor::Node::find_replica(ShardId shard_id) const {
   return status == report.replicas.end() ? nullptr : &*status;
 }
 
-std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, ControlTime now,
-                                                 ReplicaId map_version) {
+std::vector<NodeIndex> NodeMonitor::update_nodes(
+    const ControlOptions& options, ControlTime now, ReplicaId map_version,
+    absl::FunctionRef<bool()> are_shards_fully_replicated) {
   elapsed_ = now - std::exchange(now_, now);
   nodes_.resize(options.nodes.size(), {.down_time = now});
   polls_.resize(options.nodes.size());
@@ -71,8 +72,11 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
     // longer prove that they are up.
     if (!disconnected_nodes.empty()) expire_report(index);
     if (!node.connection.is_up || poll.request_id != 0 || now < poll.next_time) continue;
-    poll = {environment_.send_request(index, node.connection.generation, ListReplicas{}), now,
-            map_version, now + kPollInterval};
+    const ListReplicas request{.removes_salvaged_files = node.is_answering() &&
+                                                         node.report.has_salvaged_files &&
+                                                         are_shards_fully_replicated()};
+    poll = {environment_.send_request(index, node.connection.generation, request), now, map_version,
+            now + kPollInterval};
   }
   return disconnected_nodes;
 }

@@ -46,7 +46,8 @@ class NodeMonitor {
   // Reads the connections, advances the timers and requests reports. Returns the nodes whose
   // connection has ended since the last call.
   std::vector<NodeIndex> update_nodes(const ControlOptions& options, ControlTime now,
-                                      ReplicaId map_version);
+                                      ReplicaId map_version,
+                                      absl::FunctionRef<bool()> are_shards_fully_replicated);
   // Evicts the nodes that are far slower than the others or cut off from them, if `is_redundant`
   // allows it. Readmits a node when it has been healthy for a while, or for another node's stop.
   // `is_transferring` excuses a node's latency.

@@ -60,7 +60,13 @@ bool ShardController::try_set_options(ControlOptions options) {
 void ShardController::run_step(ControlTime now) {
   now_ = now;
   const std::vector<NodeIndex> disconnected_nodes =
-      monitor_.update_nodes(options_, now, editor_.get_published().map.version);
+      monitor_.update_nodes(options_, now, editor_.get_published().map.version, [&] {
+        const ClusterLayout& layout = editor_.get_published();
+        return !is_upgrade_pending() &&
+               std::ranges::all_of(list_shards(layout.map), [&](const Shard* shard) {
+                 return is_fully_replicated(layout, *shard);
+               });
+      });
   jobs_.advance_jobs(now, disconnected_nodes);
   if (!is_upgrade_pending()) {
     // Old reports of missing votes can be dropped: a session that still waits repeats its report,

@@ -195,11 +195,13 @@ void StoreService::handle(const Requester& requester, const ActivateNode& reques
   store_.raise_vote_number(request.min_vote_number);
   store_.set_epoch(request.epoch);
   replies_.activate_connection();
-  // Files that no record names are removed only at activation. Before it, the records could be old
-  // and such a file the last copy of a commit. Now either the records are current, or the map lists
-  // no replica on this node.
-  for (std::string& file_name : store_.take_orphan_file_names()) {
-    group_commit_.release_file(std::move(file_name));
+  // Only now is it known whether the records are current. If they are not, a file that they do not
+  // name may be the last intact copy of a commit.
+  std::vector<std::string> file_names = store_.take_orphan_file_names();
+  if (request.is_disk_outdated) {
+    group_commit_.salvage_files(std::move(file_names));
+  } else {
+    for (std::string& file_name : file_names) group_commit_.release_file(std::move(file_name));
   }
   replies_.send_reply_after_flush(requester, EmptyReply{});
 }

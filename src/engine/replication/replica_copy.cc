@@ -76,6 +76,10 @@ std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentRefe
   environment_.replies.check_is_current(requester_);
   if (auto old = old_segments_[reference.content_key].lock(); old && is_reusable(*old, reference))
     return old;
+  if (reference.bytes.empty() && !reference.metadata.file_name.empty()) {
+    if (auto salvaged = environment_.builder.try_import_salvaged_file(reference.metadata))
+      return salvaged;
+  }
   const auto start_time = std::chrono::steady_clock::now();
   auto stored = environment_.fetch_segment(request_.source.node_index, reference);
   if (stored) byte_count_ += stored->metadata.byte_count;

@@ -39,9 +39,12 @@ void ReplicaService::handle(const Requester& /*requester*/, AnnounceShardMap ann
   environment_.announced_map = std::make_shared<const ShardMap>(std::move(announcement.map));
 }
 
-void ReplicaService::handle(const Requester& requester, ListReplicas /*request*/) {
-  submit(source_threads_, requester, [this] {
-    ListReplicasReply reply{.is_unwritable = environment_.files.is_unwritable()};
+void ReplicaService::handle(const Requester& requester, ListReplicas request) {
+  submit(source_threads_, requester, [this, request] {
+    SalvagedFiles& salvaged_files = environment_.files.get_salvaged_files();
+    if (request.removes_salvaged_files) salvaged_files.remove_files();
+    ListReplicasReply reply{.is_unwritable = environment_.files.is_unwritable(),
+                            .has_salvaged_files = salvaged_files.has_files()};
     if (!reply.is_unwritable) {
       const uint64_t free_bytes = std::filesystem::space(segment_directory_).available;
       reply.free_disk_bytes = free_bytes - std::min(free_bytes, reserved_disk_bytes_);

@@ -37,7 +37,7 @@ struct ReplicationEnvironment {
 
   NodeIndex node_index;
   NodeStore& store;
-  const SegmentFiles& files;
+  SegmentFiles& files;
   const SegmentBuilder& builder;
   SegmentExporter& exporter;
   PeerClient& peers;

@@ -1,5 +1,6 @@
 #include "engine/store/group_commit.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/fault_point.h"
@@ -27,7 +28,12 @@ void GroupCommit::release_file(std::string file_name) {
   wake_main_thread_();
 }
 
-void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
+void GroupCommit::salvage_files(std::vector<std::string> file_names) {
+  const MutexLock lock(mutex_);
+  std::ranges::move(file_names, std::back_inserter(files_to_salvage_));
+}
+
+void GroupCommit::flush_changes(NodeStore& store, SegmentFiles& files) {
   // The callbacks are taken before the store's changes, so that the flush includes every change
   // that precedes a callback.
   MutexLock lock(mutex_);
@@ -40,6 +46,11 @@ void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
   NodeStore::Lock store_lock = store.acquire_lock();
   const std::vector<RecordChange> changes = store.take_changes();
   store_lock.unlock();
+  // Once the changes have made the records current, a restart would remove these files.
+  lock.lock();
+  const auto files_to_salvage = std::exchange(files_to_salvage_, {});
+  lock.unlock();
+  if (!files_to_salvage.empty()) files.salvage_files(files_to_salvage);
   if (!changes.empty()) {
     durable_store_.apply_changes(changes);
     if (has_vote) hit_fault_point("vote_before_flush");

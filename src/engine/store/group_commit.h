@@ -22,10 +22,13 @@ class GroupCommit {
   void run_after_flush(std::function<void()> callback, bool is_vote = false);
   // Implements SegmentFileOptions::release_file.
   void release_file(std::string file_name);
+  // Moves the files to SalvagedFiles before the NodeStore's current changes are applied.
+  // Precondition: the caller holds the NodeStore's lock.
+  void salvage_files(std::vector<std::string> file_names);
 
   // For the main thread. Makes at most one flush, and then runs the callbacks and removes the
   // files.
-  void flush_changes(NodeStore& store, const SegmentFiles& files);
+  void flush_changes(NodeStore& store, SegmentFiles& files);
   // For the main thread. Drops all current and later callbacks.
   void stop();
 
@@ -36,6 +39,7 @@ class GroupCommit {
   std::vector<std::function<void()>> flush_callbacks_ ABSL_GUARDED_BY(mutex_);
   bool has_vote_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::string> released_files_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> files_to_salvage_ ABSL_GUARDED_BY(mutex_);
   // Released files that a backup keeps. Only the main thread uses this.
   std::vector<std::string> retained_files_;
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;

@@ -10,9 +10,12 @@
 #include <optional>
 
 #include "common/hash.h"
+#include "common/log.h"
 #include "common/string_views.h"
 #include "storage/encoding/row_selection.h"
+#include "storage/io/segment_source.h"
 #include "storage/table/cluster_order.h"
+#include "storage/table/row_id_file.h"
 
 namespace mpp {
 namespace {
@@ -254,6 +257,33 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::import_segment(SegmentMetad
   if (!metadata.file_name.empty())
     metadata.file_name = make_file_name(0, get_content_key({metadata}));
   return store_segment(std::move(metadata), std::move(bytes));
+}
+
+std::shared_ptr<const StoredSegment> SegmentBuilder::try_import_salvaged_file(
+    const SegmentMetadata& metadata) const {
+  const std::string content_key = get_content_key({metadata});
+  for (const auto& path : files_.get_salvaged_files().list_paths(content_key)) {
+    try {
+      const SegmentSource source(path, {.expected_byte_count = metadata.byte_count});
+      const std::string bytes(source.read_range({0, source.measure_size()}).get_view());
+      verify_segment_bytes(bytes, path);
+      // Release 0.2.0 could give one content key to the differing parts of a split.
+      const std::vector<RowId> row_ids = read_row_ids(*Segment::from_bytes(bytes));
+      if (row_ids.size() != metadata.row_count ||
+          std::ranges::min(row_ids) != metadata.min_row_id ||
+          std::ranges::max(row_ids) != metadata.max_row_id)
+        continue;
+      auto stored = std::make_shared<StoredSegment>(metadata);
+      std::string& file_name = stored->metadata.file_name;
+      file_name = add_checksum_to_file_name(make_file_name(0, content_key), bytes);
+      stored->segment = files_.link_file(file_name, path);
+      if (!metadata.has_consecutive_row_ids) files_.save_row_ids(file_name);
+      return stored;
+    } catch (const Error& error) {
+      write_log(fmt::format("could not reuse \"{}\": {}", path.string(), error.what()));
+    }
+  }
+  return nullptr;
 }
 
 // A copy does not reuse the name, because an earlier copy may still be waiting to be unlinked.

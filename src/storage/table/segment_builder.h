@@ -79,6 +79,10 @@ class SegmentBuilder {
   // Stores a segment that another node has built. Throws Error(kDataCorrupted) if it is damaged.
   [[nodiscard]] std::shared_ptr<const StoredSegment> import_segment(SegmentMetadata metadata,
                                                                     std::string bytes) const;
+  // Like import_segment(), but takes an intact file with the same rows from SalvagedFiles. Returns
+  // null if there is none.
+  [[nodiscard]] std::shared_ptr<const StoredSegment> try_import_salvaged_file(
+      const SegmentMetadata& metadata) const;
 
  private:
   [[nodiscard]] std::string make_file_name(StorageId storage_id,

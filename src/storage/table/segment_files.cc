@@ -58,6 +58,19 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
   return segment;
 }
 
+std::shared_ptr<const Segment> SegmentFiles::link_file(const std::string& file_name,
+                                                       const std::filesystem::path& path) {
+  const std::filesystem::path link_path = options_.directory / file_name;
+  if (link(path.c_str(), link_path.c_str()) != 0) throw_file_error("link", path);
+  // From here on, a failure releases the file.
+  std::shared_ptr<const Segment> segment =
+      open_file(file_name, std::filesystem::file_size(link_path));
+  // The salvaged file may be one that a crash has left unsynced.
+  write_and_sync(link_path, O_RDONLY, {});
+  write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
+  return segment;
+}
+
 bool SegmentFiles::is_unwritable() const {
   std::error_code ignored;
   if (!has_write_failed_ && std::filesystem::exists(options_.directory, ignored)) return false;
@@ -133,14 +146,24 @@ std::vector<RowId> SegmentFiles::load_row_ids(const std::string& file_name) cons
   return read_row_id_file(get_row_id_path(file_name), file_name);
 }
 
-void SegmentFiles::remove_file(const std::string& file_name) const {
-  std::error_code error;
-  // This order leaves no row id file behind: a start finds only orphaned segment files.
+void SegmentFiles::remove_row_id_file(const std::string& file_name) const {
+  std::error_code ignored;
   if (!options_.row_id_directory.empty())
-    std::filesystem::remove(get_row_id_path(file_name), error);
+    std::filesystem::remove(get_row_id_path(file_name), ignored);
+}
+
+void SegmentFiles::remove_file(const std::string& file_name) const {
+  // This order leaves no row id file behind: a start finds only orphaned segment files.
+  remove_row_id_file(file_name);
+  std::error_code error;
   std::filesystem::remove(options_.directory / file_name, error);
   // The next start tries again.
   if (error) write_log(fmt::format("could not remove \"{}\": {}", file_name, error.message()));
+}
+
+void SegmentFiles::salvage_files(std::span<const std::string> file_names) {
+  for (const std::string& file_name : file_names) remove_row_id_file(file_name);
+  salvaged_files_.add_files(file_names);
 }
 
 void SegmentFiles::check_free_space(uint64_t byte_count) const {

@@ -12,6 +12,7 @@
 
 #include "storage/io/damage_report.h"
 #include "storage/segment.h"
+#include "storage/table/salvaged_files.h"
 #include "storage/table/scrubber.h"
 
 namespace mpp {
@@ -35,11 +36,15 @@ class SegmentFiles {
  public:
   explicit SegmentFiles(SegmentFileOptions options)
       : options_(std::move(options)),
+        salvaged_files_(options_.directory),
         scrubber_(options_.directory, damage_report_, options_.scrub) {}
 
   std::string make_file_name(StorageId storage_id);
   // Writes and syncs the file. Throws Error, with kDiskFull if space is short.
   std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes);
+  // Like create_file(), but makes a hard link to the file at `path`, which needs no space.
+  std::shared_ptr<const Segment> link_file(const std::string& file_name,
+                                           const std::filesystem::path& path);
   [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name,
                                                          uint64_t byte_count) const;
   // Returns the segment files that are not in `file_names`.
@@ -51,6 +56,8 @@ class SegmentFiles {
   [[nodiscard]] std::vector<RowId> load_row_ids(const std::string& file_name) const;
   // Also removes the row id file.
   void remove_file(const std::string& file_name) const;
+  // Moves the files to SalvagedFiles, and removes their row id files.
+  void salvage_files(std::span<const std::string> file_names);
   // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
   void check_free_space(uint64_t byte_count) const;
   // Returns whether the directory is missing, or create_file() has failed with an I/O error and a
@@ -64,10 +71,14 @@ class SegmentFiles {
   // Returns the bytes of an intact file. Otherwise reports the damage and throws Error.
   [[nodiscard]] std::string read_verified_file(const std::string& file_name) const;
 
+  SalvagedFiles& get_salvaged_files() { return salvaged_files_; }
+
  private:
   [[nodiscard]] std::filesystem::path get_row_id_path(const std::string& file_name) const;
+  void remove_row_id_file(const std::string& file_name) const;
 
   SegmentFileOptions options_;
+  SalvagedFiles salvaged_files_;
   mutable DamageReport damage_report_;
   Scrubber scrubber_;
   std::atomic<uint64_t> next_file_number_ = 0;

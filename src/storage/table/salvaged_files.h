@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/mutex.h"
+
+namespace mpp {
+
+// The segment files whose records a node has lost. One of them may be the last intact copy of its
+// rows, so they stay in a directory of their own until every shard has been copied and verified.
+// Thread-safe. Methods throw if the disk fails.
+class SalvagedFiles {
+ public:
+  explicit SalvagedFiles(const std::filesystem::path& segment_directory);
+
+  // Moves the files out of the segment directory, and returns when that survives a power loss.
+  void add_files(std::span<const std::string> file_names);
+  void remove_files();
+
+  [[nodiscard]] bool has_files() const;
+  [[nodiscard]] std::vector<std::filesystem::path> list_paths(const std::string& content_key) const;
+
+ private:
+  const std::filesystem::path directory_;
+  mutable Mutex mutex_;
+  std::set<std::string> file_names_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace mpp
