@@ -3,6 +3,9 @@
 import tempfile
 from pathlib import Path
 
+import psycopg
+import pytest
+
 from harness import wait_until
 from harness.hosts import Hosts
 
@@ -38,3 +41,59 @@ def test_another_node_stands_in_for_a_drained_one(tmp_path):
         for statement in (reload, f"TRUNCATE facts; {LOAD}", f"COPY facts TO {files}; {reload}"):
             hosts.execute(statement)
             assert hosts.execute(TOTALS) == [(ROW_COUNT,) * 3]
+
+
+def assert_refused(cluster, statement, message):
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=message):
+        cluster.execute(statement)
+
+
+def test_export_after_shrink(start_cluster):
+    cluster = start_cluster(3)
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o777)
+        shared_files = f"'{name}/facts.{{node_index}}' (ON_NODES)"
+        # A relative path stands for each node's own disk.
+        local_files = "'facts.{node_index}' (ON_NODES)"
+        cluster.execute(f"{CREATE}; {LOAD}")
+        cluster.execute(f"COPY facts TO {shared_files}; COPY facts TO {local_files}")
+        cluster.resize(2)
+        assert_refused(cluster, f"COPY facts FROM {local_files}", "one of 3 exported files")
+        for direction in ("FROM", "TO"):
+            assert_refused(cluster, f"COPY facts {direction} {shared_files}", r'facts\.2" exists')
+        Path(name, "facts.2").unlink()
+        assert_refused(cluster, f"COPY facts FROM {shared_files}", "one of 3 exported files")
+        for files in (shared_files, local_files):
+            cluster.execute(f"COPY facts TO {files}; TRUNCATE facts; COPY facts FROM {files}")
+            assert cluster.execute(TOTALS) == [(ROW_COUNT,) * 3]
+
+
+def test_export_beside_drained_node(tmp_path):
+    with Hosts(tmp_path / "hosts", node_count=3) as hosts:
+        node = hosts.data_nodes[1]
+        files = "'facts.{node_index}' (ON_NODES)"
+        export, reload = f"COPY facts TO {files}", f"TRUNCATE facts; COPY facts FROM {files}"
+
+        def wait_for_state(state):
+            query = f"SELECT state FROM mpp.nodes WHERE name = '{node.name}'"
+            wait_until(lambda: hosts.execute(query) == [(state,)])
+
+        hosts.start()
+        hosts.execute(f"{CREATE}; {LOAD}; {export}")
+        hosts.set_data_nodes(3, drained_index=1)
+        hosts.run("resize", hosts.coordinator)
+        hosts.run("stop", node)
+        wait_for_state("down")
+        hosts.execute(f"{export}; {reload}")
+        hosts.run("start", node)
+        wait_for_state("up")
+        assert_refused(hosts, reload, "different exports")
+        (node.data_directory / "facts.1").write_text("")
+        hosts.execute(reload)
+        assert hosts.execute(TOTALS) == [(ROW_COUNT,) * 3]
+
+        # The substitute still has its empty file for that index.
+        hosts.execute(export)
+        hosts.run("stop", node)
+        wait_for_state("down")
+        assert_refused(hosts, reload, "different exports")

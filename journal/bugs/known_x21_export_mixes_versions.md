@@ -14,8 +14,18 @@
 - **Rejected:** A marker file beside an unfinished export protects only our own import of plain files,
   and outlives files that the user replaces. Moving the previous file back after a publication mixes
   it with the new file of a node that has crashed.
-- **Open, for programs:** A program's only signal is the end of its input, and its action cannot be undone.
-  Whichever program gets that signal first may publish before another one fails, so no order of the
-  signals is atomic. An import cannot tell either, because it does not know where a program stores its output.
+- **Open, for programs:** No fix is possible while a command is an arbitrary shell command. The server controls
+  only its start, its input, the end of that input and its death, and learns only its exit status.
+  1. A program such as `cat > f.tmp; mv f.tmp f` publishes once it sees the end of its input. The server can
+     neither undo that nor know of it, because it does not know where the program stores its output.
+  2. A program can fail after the end of its input, as `zstd` does if the disk is full at its last block. Up to that
+     signal, the server cannot tell it from one that will succeed.
+  3. A successful export must give each program that signal. Take a run in which all succeed, and the program that
+     gets it last, or any one if they get it together. If that one fails instead, the server has seen the same
+     until then, so the others have got their signal and may have published.
+
+  Ending the inputs one by one would only reduce the number of published parts. Running a program twice, first as a
+  trial, publishes twice. A second signal, or a command to undo, would need the programs' cooperation. What can be
+  kept is kept: no program sees the end of its input before all nodes have written all rows, and the statement fails.
 - **Test:** `tests/test_export_publication.py`. For programs, the expected failure
   `test_known_x21_export_mixes_versions` in `tests/test_export_faults.py`.

@@ -56,6 +56,11 @@ struct CopySource {
   // A path or a shell command.
   std::string text;
   bool is_program = false;
+  // The same for all sources of a statement. An export stamps its files with the first two.
+  uint64_t statement_id = 0;
+  uint32_t source_count = 0;
+  // The path that a further node would have, or empty.
+  std::string surplus_path;
 };
 
 // Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.
@@ -63,6 +68,8 @@ struct CopyChunk {
   std::string bytes;
   uint64_t sequence = 0;
   LineEnd line_end = LineEnd::kUnknown;
+  // That of the file's stamp, or 0. An empty file with a stamp has one chunk, without bytes.
+  uint64_t export_id = 0;
 };
 
 // Consecutive lines that PostgreSQL must parse.
@@ -90,6 +97,7 @@ struct ChunkReport {
   uint32_t excluded_row_count = 0;
   // The first line of an input, which may be a header, is always an entry of its own.
   std::vector<DeferredLines> deferred_lines;
+  uint64_t export_id = 0;
 };
 
 // Session to data node, for every chunk with converted lines, if the scan has default_columns.

@@ -154,12 +154,24 @@ bool ParallelCopy::receive_report() {
   if (result == ReceiveResult::kFinished) reports_.reset();
   if (result != ReceiveResult::kPayload) return result == ReceiveResult::kFinished;
   auto report = deserialize<ChunkReport>(payload);
+  check_same_export(report);
   InputPosition& position = positions_[report.source_index];
   position.early_reports.emplace(report.sequence, std::move(report));
   while (auto entry = position.early_reports.extract(position.next_sequence)) {
     accept_report(std::move(entry.mapped()), position);
   }
   return true;
+}
+
+void ParallelCopy::check_same_export(const ChunkReport& report) {
+  if (report.export_id == 0) return;
+  if (!first_stamp_) first_stamp_.emplace(report.export_id, report.source_index);
+  if (first_stamp_->first == report.export_id) return;
+  throw Error(sqlstate::kObjectNotInPrerequisiteState,
+              fmt::format("the files with the indexes {} and {} are from different exports",
+                          first_stamp_->second, report.source_index),
+              "A node that was drained or removed keeps its file of an earlier export.",
+              "Empty the outdated file. To load such files together, run touch on them.");
 }
 
 void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {

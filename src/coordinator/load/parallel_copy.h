@@ -56,6 +56,7 @@ class ParallelCopy {
   bool send_defaults();
   bool send_chunk();
   bool receive_report();
+  void check_same_export(const ChunkReport& report);
   void accept_report(ChunkReport report, InputPosition& position);
   [[nodiscard]] bool is_repeated_header(const PostgresLines& entry);
   void finish_plan();
@@ -81,6 +82,8 @@ class ParallelCopy {
   // receivers.
   std::deque<std::pair<size_t, std::string>> pending_defaults_;
   std::optional<std::string> header_;
+  // The export id and the source index of the first report that has such an id.
+  std::optional<std::pair<uint64_t, NodeIndex>> first_stamp_;
   NodeIndex current_source_ = kCoordinatorIndex;
   bool is_postgres_input_closed_ = false;
   // The last lines that PostgreSQL has received end with a bare carriage return.

@@ -53,16 +53,20 @@ std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
   get_shard_map();
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   const auto substitute = std::ranges::find(nodes, false, &ClusterNode::is_drained);
+  const auto format_text = [&](size_t index) {
+    return absl::StrReplaceAll(text, {{"{node_index}", std::to_string(index)},
+                                      {"{node_count}", std::to_string(nodes.size())}});
+  };
+  const uint64_t statement_id = generate_random_id();
   std::vector<CopySource> sources;
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     // Leaving this index out would omit its part of the input.
     const bool is_retired =
         nodes[index].is_drained && get_node_status(index).get_state() != NodeState::kUp;
     if (!is_retired) check_source_node(index);
-    sources.push_back({is_retired ? substitute->name : nodes[index].name,
-                       absl::StrReplaceAll(text, {{"{node_index}", std::to_string(index)},
-                                                  {"{node_count}", std::to_string(nodes.size())}}),
-                       is_program});
+    sources.push_back({is_retired ? substitute->name : nodes[index].name, format_text(index),
+                       is_program, statement_id, static_cast<uint32_t>(nodes.size()),
+                       is_program ? "" : format_text(nodes.size())});
   }
   return sources;
 }

@@ -106,7 +106,11 @@ class ChunkSource final : public Source {
       const ReceiveResult result = source_.receive_chunk(chunk, source_index);
       if (result == ReceiveResult::kFinished && incomplete_count == 0) return ReadResult::kFinished;
       if (result != ReceiveResult::kPayload) return ReadResult::kBlocked;
-      ParsedChunk parsed = parse_chunk(std::move(chunk), source_.scan_, source_.evaluation_);
+      const uint64_t export_id = chunk.export_id;
+      ParsedChunk parsed = chunk.bytes.empty() && export_id != 0
+                               ? ParsedChunk{.report = {.sequence = chunk.sequence}}
+                               : parse_chunk(std::move(chunk), source_.scan_, source_.evaluation_);
+      parsed.report.export_id = export_id;
       parsed.report.source_index = source_index;
       parsed.report.parser_index = source_.node_index_;
       report_ = serialize(parsed.report);

@@ -14,6 +14,7 @@
 
 #include "common/error.h"
 #include "common/small_file.h"
+#include "execution/load/export_stamp.h"
 
 namespace mpp {
 namespace {
@@ -90,10 +91,24 @@ ExternalStream::~ExternalStream() {
   if (!is_committed_) restore_previous_file();
 }
 
-void ExternalStream::open_input() {
-  if (source_.is_program) return start_program(STDOUT_FILENO);
+uint64_t ExternalStream::open_input() {
+  if (source_.is_program) {
+    start_program(STDOUT_FILENO);
+    return 0;
+  }
+  check_no_surplus_file();
   descriptor_ = open(source_.text.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   if (descriptor_ < 0) throw_stream_error("open", errno);
+  const ExportStamp stamp = read_export_stamp(descriptor_).value_or(ExportStamp{});
+  if (stamp.file_count > source_.source_count) {
+    throw Error(
+        sqlstate::kObjectNotInPrerequisiteState,
+        fmt::format("file \"{}\" on data node \"{}\" is one of {} exported files, but "
+                    "there are {} data nodes",
+                    source_.text, source_.node_name, stamp.file_count, source_.source_count),
+        "", "Load each file without ON_NODES, or use FROM PROGRAM to choose the files.");
+  }
+  return stamp.export_id;
 }
 
 size_t ExternalStream::read_bytes(char* buffer, size_t capacity) {
@@ -114,6 +129,7 @@ void ExternalStream::finish_input() {
 
 void ExternalStream::open_output() {
   if (source_.is_program) return start_program(STDIN_FILENO);
+  check_no_surplus_file();
   // Opening an existing file checks its permissions, and does not change it.
   descriptor_ = open(source_.text.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC);
   if (descriptor_ < 0 && errno != ENOENT) throw_stream_error("open", errno);
@@ -154,7 +170,11 @@ void ExternalStream::write_bytes(std::string_view bytes) {
 }
 
 void ExternalStream::flush_output() {
-  if (!temporary_path_.empty() && fsync(descriptor_) != 0) throw_stream_error("write to", errno);
+  if (temporary_path_.empty()) return;
+  if (fsync(descriptor_) != 0) throw_stream_error("write to", errno);
+  // A network file system sets the modification time only when it flushes.
+  write_export_stamp(descriptor_, {source_.statement_id, source_.source_count});
+  if (fsync(descriptor_) != 0) throw_stream_error("write to", errno);
 }
 
 void ExternalStream::withdraw_previous_file() {
@@ -207,6 +227,17 @@ int ExternalStream::restore_previous_file() {
   rmdir(previous_path_.parent_path().c_str());
   previous_path_.clear();
   return 0;
+}
+
+// An import would omit that file, and an export would leave it beside its own.
+void ExternalStream::check_no_surplus_file() const {
+  if (std::error_code error; !std::filesystem::is_regular_file(source_.surplus_path, error)) return;
+  throw Error(
+      sqlstate::kObjectNotInPrerequisiteState,
+      fmt::format("file \"{}\" exists on data node \"{}\", but there are only {} data nodes",
+                  source_.surplus_path, source_.node_name, source_.source_count),
+      "COPY with ON_NODES uses one file for each node.",
+      "Move the files from that index on, or use another name.");
 }
 
 void ExternalStream::check_is_running() const {

@@ -21,7 +21,8 @@ class ExternalStream {
   ExternalStream(const ExternalStream&) = delete;
   ~ExternalStream();
 
-  void open_input();
+  // Returns the id of the export that wrote the file, or 0 if that is unknown.
+  uint64_t open_input();
   size_t read_bytes(char* buffer, size_t capacity);
   // Waits for the program, and throws if it failed.
   void finish_input();
@@ -45,6 +46,7 @@ class ExternalStream {
  private:
   // Returns 0 or the error number.
   int restore_previous_file();
+  void check_no_surplus_file() const;
   void check_is_running() const;
   void wait_for_event(short event) const;
   [[noreturn]] void throw_stream_error(std::string_view action, int error_number) const;

@@ -40,10 +40,16 @@ NodeInput::~NodeInput() {
 
 void NodeInput::read_input() {
   ExternalStream stream(source_, is_stopped_);
-  stream.open_input();
+  const uint64_t export_id = stream.open_input();
   CopyChunker chunker(scan_.format, scan_.chunk_bytes, max_field_bytes_);
-  while (std::optional<CopyChunk> chunk =
-             chunker.read_chunk(std::bind_front(&ExternalStream::read_bytes, &stream))) {
+  const auto read_chunk = [&] {
+    return chunker.read_chunk(std::bind_front(&ExternalStream::read_bytes, &stream));
+  };
+  std::optional<CopyChunk> chunk = read_chunk();
+  const bool is_empty = !chunk;
+  if (is_empty && export_id != 0) chunk.emplace();
+  for (; chunk; chunk = is_empty ? std::nullopt : read_chunk()) {
+    chunk->export_id = export_id;
     MutexLock lock(mutex_);
     has_room_.wait(lock, [this]() MPP_REQUIRES(mutex_) {
       return is_stopped_ || chunks_.size() < kMaxQueuedChunkCount;
