@@ -242,9 +242,6 @@ def test_promotion_reverts_node_address(tmp_path):
         assert hosts.execute("SELECT count(*) FROM parcels") == [(100,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the acting coordinator is told of an edit"
-)
 def test_node_list_edited_back_on_the_standby_applies(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
         hosts.set_data_nodes(3)
@@ -263,6 +260,29 @@ def test_node_list_edited_back_on_the_standby_applies(tmp_path):
         assert hosts.execute("SELECT port FROM mpp.nodes WHERE name = 'data2'") == [
             (node.port + 1,)
         ]
+
+
+def test_edit_on_the_standby_does_not_undo_a_later_one(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
+        hosts.set_data_nodes(3)
+        hosts.start()
+        node = hosts.data_nodes[2]
+        for server in (hosts.coordinator, hosts.standby, node):
+            hosts.run("stop", server)
+        hosts.edit_config(f"port = {node.port}", f"port = {node.port + 2}")
+        hosts.start()
+        for server in (hosts.coordinator, node):
+            hosts.run("stop", server)
+        hosts.edit_config(f"port = {node.port + 2}", f"port = {node.port}")
+        hosts.run("start", node)
+        hosts.run("start", hosts.coordinator)
+        hosts.wait_for_attachment()
+        hosts.execute("CREATE TABLE parcels (id int)")
+        hosts.coordinator.kill()
+        hosts.promote()
+        wait_until(lambda: hosts.execute("TABLE mpp.balance"))
+        query = "SELECT port FROM mpp.nodes WHERE name = 'data2'"
+        assert hosts.execute(query) == [(node.port + 1,)]
 
 
 def test_outdated_node_list_does_not_undo_a_resize(start_cluster):

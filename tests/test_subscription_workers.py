@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.accounts import run_in_background
 
 ROW_COUNT = 1000
 
@@ -52,10 +53,10 @@ def update_and_clean(cluster):
     wait_until(is_cleaned)
 
 
-def test_initial_copy_blocks_cleanup(cluster):
+def start_blocked_copy(cluster, options="enabled = true"):
+    """Subscribes to `events`, whose initial copy then waits until the returned session ends."""
     connect_publisher(cluster).execute("CREATE TABLE events AS SELECT 1 AS id")
     cluster.execute("""
-        CREATE TABLE events (id int);
         CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
             AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
         CREATE TRIGGER wait_for_lock BEFORE INSERT ON events
@@ -63,8 +64,14 @@ def test_initial_copy_blocks_cleanup(cluster):
         ALTER TABLE events ENABLE ALWAYS TRIGGER wait_for_lock""")
     lock_holder = cluster.connect()
     lock_holder.execute("SELECT pg_advisory_lock(1)")
-    create_subscription(cluster)
+    create_subscription(cluster, options)
     wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE objid = 1 AND NOT granted"))
+    return lock_holder
+
+
+def test_initial_copy_blocks_cleanup(cluster):
+    cluster.execute("CREATE TABLE events (id int)")
+    lock_holder = start_blocked_copy(cluster)
     update_and_clean(cluster)
     lock_holder.close()
     wait_until(lambda: cluster.execute("TABLE events") == [(1,)])
@@ -134,6 +141,36 @@ def test_older_two_phase_subscription_gets_no_distributed_table(cluster):
     publisher.execute("BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'x'")
     publisher.execute("COMMIT PREPARED 'x'")
     wait_until(lambda: cluster.execute("TABLE notes") == [(1,)])
+
+
+def test_two_phase_subscription_gets_no_distributed_table_during_its_initial_copy(cluster):
+    cluster.execute("""DROP TABLE accounts;
+        CREATE TABLE events (id int) PARTITION BY LIST (id) USING heap;
+        CREATE TABLE first_events PARTITION OF events FOR VALUES IN (1)""")
+    cluster.execute("CHECKPOINT")
+    lock_holder = start_blocked_copy(cluster, "two_phase = true")
+    publisher = connect_publisher(cluster)
+    publisher.execute("CREATE TABLE notes (id int)")
+    cluster.execute("CREATE TABLE notes (id int)")
+    assert cluster.fetch_value("SELECT subtwophasestate FROM pg_subscription") == "p"
+    for statement in (
+        "ALTER SUBSCRIPTION s REFRESH PUBLICATION",
+        "ALTER TABLE events ATTACH PARTITION notes FOR VALUES IN (2)",
+    ):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="two_phase"):
+            cluster.execute(statement)
+    conversion = run_in_background(
+        cluster.execute, "ALTER TABLE first_events SET ACCESS METHOD mpp"
+    )
+    query = "SELECT 1 FROM pg_locks WHERE relation = 'first_events'::regclass AND NOT granted"
+    wait_until(lambda: cluster.execute(query))
+    lock_holder.close()
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="two_phase"):
+        conversion.result()
+    wait_until(lambda: cluster.fetch_value("SELECT subtwophasestate FROM pg_subscription") == "e")
+    publisher.execute("BEGIN; INSERT INTO events VALUES (1); PREPARE TRANSACTION 'x'")
+    publisher.execute("COMMIT PREPARED 'x'")
+    wait_until(lambda: cluster.execute("TABLE events") == [(1,), (1,)])
 
 
 @pytest.mark.xfail(

@@ -27,6 +27,17 @@ def stop_previous_release(hosts):
     hosts.bin_directory = BIN_DIRECTORY
 
 
+def test_start_names_a_server_that_runs_another_release(hosts):
+    hosts.bin_directory = BIN_DIRECTORY
+    for node in (hosts.coordinator, hosts.data_nodes[0]):
+        pid = node.get_pid()
+        error = get_mppctl_error("start", *hosts.get_layout(node))
+        assert f'node "{node.name}" runs another release' in error
+        assert node.get_pid() == pid
+    query = "SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'"
+    assert hosts.execute(query) == [("0.2.0",)]
+
+
 def test_prepared_transaction_ends_the_update_with_an_error(hosts):
     hosts.execute("CREATE UNLOGGED TABLE events (id serial)")
     hosts.execute("BEGIN; SELECT nextval('events_id_seq'); PREPARE TRANSACTION 'pending'")

@@ -16,6 +16,8 @@ missed a list that was edited back directly.
 **Test.** `test_configuration_can_return_to_the_list_that_a_resize_has_replaced`, and
 `test_outdated_node_list_does_not_undo_a_resize` for the setting that must still be ignored.
 
-**Still open.** A list that is edited back only on the standby's machine, while the coordinator is lost, is
-ignored after the promotion. A marker there could outlive later edits on the coordinator, and undo them.
-`test_node_list_edited_back_on_the_standby_applies` is expected to fail.
+**On the standby.** A list that was edited back only on the standby's machine, while the coordinator was lost, was
+still ignored after the promotion. A standby that is stopped, or whose coordinator does not answer, now gets the
+marker too. It removes the marker when it connects for WAL, because later edits on the coordinator reach it only
+that way. The tests are `test_node_list_edited_back_on_the_standby_applies` and
+`test_edit_on_the_standby_does_not_undo_a_later_one`.

@@ -6,7 +6,7 @@ namespace mpp {
 inline constexpr char kRestoredLayoutMarkerName[] = "mpp_restored_layout";
 // Has the value of mpp.data_nodes after the operator has edited an address or a zone, until the
 // dispatcher has stored that list. Unlike an outdated setting, it may equal one from before a
-// resize.
+// resize. A standby keeps it only until it connects to its coordinator, which may have later edits.
 inline constexpr char kEditedNodesMarkerName[] = "mpp_edited_nodes";
 
 }  // namespace mpp

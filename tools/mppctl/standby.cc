@@ -367,6 +367,11 @@ bool is_acting_coordinator(const Server& server) {
   return server.get_node().is_coordinator() && get_coordinator_role(server) == Role::kCoordinator;
 }
 
+bool is_disconnected_standby(const ClusterConfig& config, const Server& server) {
+  return server.get_node().is_coordinator() && is_replica(server) &&
+         (!server.get_status().pid || !probe_partner(config, server));
+}
+
 std::optional<Server> find_local_coordinator(const ClusterConfig& config,
                                              const fs::path& directory) {
   for (const Server& server : select_servers(config, directory, {})) {

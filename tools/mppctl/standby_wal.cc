@@ -43,7 +43,8 @@ std::optional<Server> find_standby_with_wal_gap(const ClusterConfig& config,
     Connection standby = connect_to_node(config, server->get_node(), kConnectTimeoutSeconds);
     // A node that is down may be the only one to know that the standby has the current disk.
     if (has_wal_gap(standby, coordinator) &&
-        coordinator.fetch_value("SELECT bool_and(state = 'up' OR is_drained) FROM mpp.nodes") ==
+        coordinator.fetch_value(
+            "SELECT bool_and(state = 'up' OR is_drained AND state <> 'refused') FROM mpp.nodes") ==
             "t")
       return *server;
   } catch (const std::runtime_error&) {

@@ -191,7 +191,7 @@ void mark_edited_nodes(const ClusterConfig& stored, const ClusterConfig& config,
   const std::string list = format_node_list(config);
   if (stored_list.starts_with(list + ",") || (list + ",").starts_with(stored_list)) return;
   for (const Server& server : servers) {
-    if (!is_acting_coordinator(server)) continue;
+    if (!is_acting_coordinator(server) && !is_disconnected_standby(config, server)) continue;
     write_file(server.get_data_directory() / mpp::kEditedNodesMarkerName, list, 0600,
                context.account);
   }

@@ -1,12 +1,14 @@
 #include "coordinator/succession/stream_gate.h"
 
 #include <absl/strings/strip.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cinttypes>
 #include <csignal>
 #include <span>
 
+#include "common/restore_marker.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/succession/partner_link.h"
 #include "coordinator/succession/wal_fingerprint.h"
@@ -20,6 +22,7 @@ extern "C" {
 #include "replication/walreceiver.h"
 #include "replication/walsender.h"
 #include "replication/walsender_private.h"
+#include "storage/fd.h"
 #include "storage/procnumber.h"
 #include "utils/guc.h"
 }
@@ -60,6 +63,8 @@ WalReceiverConn* connect_with_origin(const char* parameters, bool is_replication
   WalReceiverConn* connection =
       connect_receiver(parameters, is_replication, is_logical, needs_password, name, error_message);
   if (connection == nullptr && AmWalReceiverProcess()) call_cpp(report_connection_failure);
+  if (connection != nullptr && AmWalReceiverProcess() && access(kEditedNodesMarkerName, F_OK) == 0)
+    durable_unlink(kEditedNodesMarkerName, ERROR);
   return connection;
 }
 
