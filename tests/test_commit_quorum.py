@@ -3,14 +3,13 @@
 import re
 import shutil
 import time
-from contextlib import suppress
 
 import psycopg
 import pytest
 
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
-from harness.shards import list_copy_counts, wait_for_removal
+from harness.shards import list_copy_counts, wait_for_balance, wait_for_removal
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -21,7 +20,7 @@ MIRROR_SETTINGS = {**SETTINGS, "mpp.failover_delay": "100ms"}
 
 def wait_for_up_count(cluster, up_count):
     query = "SELECT count(*) FROM mpp.nodes WHERE state = 'up'"
-    wait_until(lambda: cluster.fetch_value(query) == up_count)
+    wait_until(lambda: cluster.fetch_value(query) == up_count, ignored_errors=(psycopg.Error,))
 
 
 def remove_node(cluster, node):
@@ -156,26 +155,45 @@ def test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk(start_cluste
         cluster.execute("TABLE notes")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a new dispatcher publishes its stored layout")
+def pause_within_removal(cluster, node):
+    """Kills `node`, and pauses the dispatcher when the layout without it is flushed."""
+    coordinator = cluster.coordinator
+    wait_for_balance(cluster)
+    coordinator.arm_fault("shard_map_after_flush", "pause")
+    node.kill()
+    coordinator.wait_for_fault("shard_map_after_flush")
+
+
 def test_restart_publishes_no_layout_that_most_nodes_lack(start_cluster):
     cluster = start_cluster(3, MIRROR_SETTINGS, has_mirrors=True)
     coordinator, (first_node, second_node, _) = cluster.coordinator, cluster.data_nodes
     keep_three_copies(cluster)
     cluster.execute("CREATE TABLE notes (id int) USING heap")
-    old_disk = copy_idle_disk(coordinator)
-    with coordinator.crash_at("shard_map_after_flush"), second_node.pause():
-        first_node.kill()
-        coordinator.wait_for_fault("shard_map_after_flush")
-        second_node.kill()
-    try:
-        wait_until(lambda: cluster.execute(NOTE) == [], 30, (psycopg.OperationalError,))
-    except TimeoutError:
-        return
-    cluster.kill()
-    coordinator.restore_disk(old_disk)
-    start_nodes(cluster, [coordinator, first_node, second_node])
-    with suppress(psycopg.OperationalError):
-        assert cluster.execute("TABLE notes")
+    pause_within_removal(cluster, first_node)
+    second_node.kill()
+    coordinator.kill("pg_mpp dispatcher")
+    coordinator.disarm_all_faults()
+    wait_for_up_count(cluster, 1)
+    with pytest.raises(psycopg.OperationalError, match="needs half of the data nodes"):
+        cluster.execute(NOTE)
+
+    start_nodes(cluster, [second_node])
+    wait_for_up_count(cluster, 2)
+    cluster.execute(NOTE)
+
+
+def test_disk_from_within_a_removal_needs_most_of_the_previous_nodes(start_cluster):
+    cluster = start_cluster(2, MIRROR_SETTINGS, has_mirrors=True)
+    coordinator, (removed_node, _) = cluster.coordinator, cluster.data_nodes
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    pause_within_removal(cluster, removed_node)
+    coordinator.kill()
+    coordinator.disarm_all_faults()
+    start_nodes(cluster, [coordinator])
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+    cluster.start()
+    cluster.execute(NOTE)
 
 
 def test_old_disk_that_does_not_list_a_returned_node_is_refused(start_cluster):
@@ -208,21 +226,31 @@ def test_most_nodes_catch_up_with_empty_disks(start_cluster):
     assert cluster.fetch_value(BALANCE) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait precedes the lock release")
-def test_commit_that_waits_for_its_nodes_blocks_no_reader(start_cluster):
+def test_commit_that_waits_for_its_nodes_blocks_no_reader_and_times_out(start_cluster):
     cluster = start_cluster(1, SETTINGS)
-    create_accounts(cluster)
-    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    cluster.execute("CREATE TABLE events (id int); CREATE TABLE notes (id int) USING heap")
     cluster.coordinator.arm_fault("commit_after_decision", "pause")
-    commit = run_in_background(cluster.execute, f"TRUNCATE notes; {DEPOSIT}")
-    cluster.coordinator.wait_for_fault("commit_after_decision")
+    statements = ["SET statement_timeout = '5s'", "SET transaction_timeout = '5s'", "LOCK notes"]
+    connections = [cluster.connect() for _ in statements]
+    pids = ", ".join(str(connection.info.backend_pid) for connection in connections)
+    for connection, statement in zip(connections, statements, strict=True):
+        connection.execute("BEGIN; INSERT INTO events VALUES (1)")
+        (gxid,) = connection.execute("SELECT pg_current_xact_id()").fetchone()
+        connection.pgconn.send_query(f"{statement}; COMMIT".encode())
+        status = f"SELECT pg_xact_status('{gxid}')"
+        wait_until(lambda status=status: cluster.fetch_value(status) == "committed")
     cluster.data_nodes[0].kill()
     cluster.coordinator.disarm_fault("commit_after_decision")
-    read = run_in_background(cluster.execute, "SET lock_timeout = '8s'; TABLE notes")
-    error = read.exception()
+    assert cluster.connect(options="-c lock_timeout=20s").execute("TABLE notes").fetchall() == []
+
+    connections.pop().close()
+    wait_until(lambda: not cluster.execute(f"SELECT 1 FROM pg_stat_activity WHERE pid IN ({pids})"))
+    for connection in connections:
+        results = list(iter(connection.pgconn.get_result, None))
+        assert [result.command_status for result in results].count(b"COMMIT") == 0
+    assert 'needs half of the data nodes, and data node "data0"' in cluster.coordinator.read_log()
     cluster.start()
-    commit.exception()
-    assert error is None
+    assert cluster.fetch_value("SELECT count(*) FROM events") == len(statements)
 
 
 def test_empty_coordinator_beside_used_nodes_serves_nothing(start_cluster):

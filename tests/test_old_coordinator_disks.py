@@ -4,7 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from threading import Event
 
 import psycopg
@@ -231,46 +231,62 @@ def test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk(tmp_pat
             hosts.execute(NOTES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first node breaks the tie")
-def test_old_disk_wins_no_tied_election(tmp_path):
-    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+@pytest.mark.parametrize(
+    ("node_count", "command", "timeout"),
+    [
+        (4, "promote", 3),
+        (2, "detach-standby", 3),
+        pytest.param(
+            2,
+            "promote",
+            30,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one of two nodes must suffice"
+            ),
+        ),
+    ],
+)
+def test_old_disk_wins_no_tied_election(tmp_path, node_count, command, timeout):
+    with ManualHosts(tmp_path / "hosts", node_count) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
-        stale_node, current_node = hosts.data_nodes
-        with stale_node.pause():
-            wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
-            ((position,),) = hosts.execute("SELECT pg_current_wal_flush_lsn()")
-            is_replayed = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
-            wait_until(lambda: hosts.execute(is_replayed, hosts.standby))
-            old_disk = hosts.standby.copy_disk()
+        candidate = hosts.standby if command == "promote" else hosts.coordinator
+        half_count = node_count // 2
+        with ExitStack() as pauses:
+            for node in hosts.data_nodes[:half_count]:
+                pauses.enter_context(node.pause())
+            down_nodes = "SELECT 1 FROM mpp.nodes WHERE state = 'down'"
+            wait_until(lambda: len(hosts.execute(down_nodes)) == half_count)
+            hosts.execute("CREATE SCHEMA later")
+            hosts.wait_for_attachment()
+            old_disk = candidate.copy_disk()
             hosts.execute("INSERT INTO notes VALUES (1)")
-            hosts.coordinator.kill()
-            current_node.kill()
-        hosts.standby.restore_disk(old_disk)
-        hosts.run("start", hosts.standby)
-        assert hosts.run("promote", hosts.standby, check=False).returncode != 0
+            for node in (hosts.coordinator, hosts.standby, *hosts.data_nodes[half_count:]):
+                node.kill()
+        start_with_disk(hosts, candidate, old_disk)
+        wait_until(lambda: hosts.execute("SELECT 1", candidate), ignored_errors=(psycopg.Error,))
+        hosts.run(command, candidate, f"--timeout={timeout}", check=False)
+        with suppress(psycopg.OperationalError):
+            assert hosts.execute(NOTES, candidate) == [(1,)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the standby sees a live coordinator")
 def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_path):
-    with ManualHosts(tmp_path / "hosts", 2, {"mpp.promotion_delay": "3s"}) as hosts:
+    with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
-        with hosts.standby.pause():
-            hosts.coordinator.kill()
-            hosts.data_nodes[1].kill()
-            hosts.run("start", hosts.coordinator, "--timeout=1", check=False)
-            wait_for_sessions(hosts)
-
-        def is_served():
-            for node in (hosts.coordinator, hosts.standby):
-                with suppress(psycopg.Error):
-                    return hosts.execute("INSERT INTO notes VALUES (1)", node) == []
-            return False
-
-        with suppress(TimeoutError):
-            wait_until(is_served, 20)
-        assert is_served()
+        hosts.execute(NOTES, hosts.standby)
+        for node in (hosts.coordinator, *hosts.data_nodes[2:]):
+            node.kill()
+        start_with_disk(hosts, hosts.coordinator)
+        waiting_nodes = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'waits for most'"
+        wait_until(lambda: len(hosts.execute(waiting_nodes)) == 2, ignored_errors=(psycopg.Error,))
+        hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '3s'", hosts.standby)
+        hosts.execute("SELECT pg_reload_conf()", hosts.standby)
+        wait_until(
+            lambda: hosts.execute("INSERT INTO notes VALUES (1)", hosts.standby) == [],
+            ignored_errors=(psycopg.Error,),
+        )
+        wait_until(lambda: not hosts.coordinator.get_pid())
 
 
 def test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys(hosts):

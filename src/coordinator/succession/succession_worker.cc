@@ -173,7 +173,8 @@ void end_recovery_without_sessions() {
       start_requests(record.voters, {record.id, Candidate::kStandby, read_replayed_progress()});
   for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
     std::this_thread::sleep_for(kTickInterval);
-    if (count_votes(record, list_votes(*client), Candidate::kStandby) == ElectionResult::kWon)
+    if (count_votes(record, list_votes(*client), Candidate::kStandby, false) ==
+        ElectionResult::kWon)
       return request_promotion();
   }
 }
@@ -184,6 +185,20 @@ bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStat
          partner->history_state == HistoryState::kConfirmed &&
          own_status.history_state != HistoryState::kConfirmed &&
          partner->timeline > own_status.timeline;
+}
+
+// An election does not confirm a disk by itself: its voters may be older than the nodes that know a
+// commit, and a standby's positions may come from the WAL of an old disk. Only the operator's
+// promotion with two voters lowers the requirement, because it must succeed with one of them.
+void note_role_change(const SuccessionState& previous_state, OperatorCommand command) {
+  const bool was_standby = previous_state.role == SuccessionRole::kStandby;
+  if (!was_standby && previous_state.role != SuccessionRole::kPrimary) return;
+  if (command == OperatorCommand::kForceAlone) {
+    confirm_history();
+  } else if (was_standby && !previous_state.records.empty() &&
+             previous_state.records.back().voters.size() < kMinAutomaticVoterCount) {
+    allow_half_of_nodes();
+  }
 }
 
 class SuccessionWorker final : SuccessionEnvironment {
@@ -211,13 +226,14 @@ class SuccessionWorker final : SuccessionEnvironment {
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
     update_disk_progress(observation, wal_position);
+    observation.is_disk_confirmed = is_history_confirmed();
     confirm_reads_with_voters(observation.is_in_recovery);
     previous_elections_ = std::exchange(elections_, {});
     // PostgreSQL would exit at the promotion of a blocked standby.
     const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
     const SuccessionDelays delays{convert_to_ticks(detachment_delay_ms),
                                   is_blocked ? 0 : convert_to_ticks(promotion_delay_ms)};
-    const SuccessionRole previous_role = succession_.get_status().state.role;
+    const SuccessionState previous_state = succession_.get_status().state;
     succession_.run_tick(observation, delays);
     if (const auto& partner = observation.partner) {
       const std::vector<ElectionRecord>& records = partner->state.records;
@@ -225,13 +241,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     PartnerStatus status = succession_.get_status();
     const SuccessionRole role = status.state.role;
-    // An election does not confirm a disk by itself: its voters may be older than the nodes that
-    // know a commit, and a standby's positions may come from the WAL of an old disk.
-    if (role != previous_role &&
-        (previous_role == SuccessionRole::kPrimary || previous_role == SuccessionRole::kStandby)) {
-      observation.command == OperatorCommand::kForceAlone ? confirm_history()
-                                                          : allow_half_of_nodes();
-    }
+    if (role != previous_state.role) note_role_change(previous_state, observation.command);
     status.wal_position = wal_position;
     if (role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
     status.history_state = get_history_state();
@@ -266,19 +276,28 @@ class SuccessionWorker final : SuccessionEnvironment {
   }
 
  private:
-  // Returns whether most nodes that the partner last reported as lost have answered this server.
+  // Returns whether most nodes that the partner last reported as lost have answered this server. A
+  // restarted partner needs more nodes than a standby whose disk is confirmed, so it suffices then
+  // that enough voters for an election have answered.
   bool probe_lost_majority(const SuccessionObservation& observation) {
     const std::optional<PartnerStatus>& partner = observation.partner;
     if (!observation.is_in_recovery) {
       probe_.reset();
-    } else if (partner && partner->lost_majority != probed_nodes_) {
-      probed_nodes_ = partner->lost_majority;
-      probe_ = probed_nodes_.empty() ? nullptr : start_requests(probed_nodes_, {});
+    } else if (partner) {
+      const std::vector<ElectionRecord> records = succession_.get_status().state.records;
+      is_probing_voters_ = partner->history_state == HistoryState::kUnconfirmed &&
+                           !partner->lost_majority.empty() && is_history_confirmed() &&
+                           !records.empty();
+      const std::vector<Voter>& nodes =
+          is_probing_voters_ ? records.back().voters : partner->lost_majority;
+      if (std::exchange(probed_nodes_, nodes) != nodes)
+        probe_ = nodes.empty() ? nullptr : start_requests(nodes, {});
     }
     if (!probe_) return false;
-    const size_t silent_count =
-        std::ranges::count(probe_->get_replies(), std::optional<std::string>());
-    return 2 * silent_count < probed_nodes_.size();
+    const std::vector<std::optional<std::string>> replies = probe_->get_replies();
+    const size_t silent_count = std::ranges::count(replies, std::optional<std::string>());
+    const bool is_tie_won = is_probing_voters_ && replies.front().has_value();
+    return 2 * silent_count < replies.size() + (is_tie_won ? 1 : 0);
   }
 
   // While its coordinator is silent, a standby is current if most voters know no later commit.
@@ -407,6 +426,7 @@ class SuccessionWorker final : SuccessionEnvironment {
   std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
   std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
   std::vector<Voter> probed_nodes_;
+  bool is_probing_voters_ = false;
   std::unique_ptr<CandidateClient> probe_;
   std::unique_ptr<CandidateClient> disk_check_;
   struct ReadCheck {

@@ -1,6 +1,7 @@
 #include "coordinator/succession/voters.h"
 
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "transaction/succession/succession.h"
 
@@ -29,8 +30,11 @@ std::vector<Voter> list_lost_majority() {
     if (get_node_status(index).get_state() == NodeState::kDown)
       lost_nodes.push_back({nodes[index].host, nodes[index].port});
   }
+  // Half of the nodes suffice for commits, but not to confirm a disk.
+  const bool is_half_too_few = get_history_state() == HistoryState::kUnconfirmed;
   // A dispatcher that stops, as in a shutdown, marks all nodes as down afterwards.
-  if (2 * lost_nodes.size() <= active_count || get_shared_state().dispatcher_process_number < 0)
+  if (2 * lost_nodes.size() + (is_half_too_few ? 1 : 0) <= active_count ||
+      get_shared_state().dispatcher_process_number < 0)
     return {};
   return lost_nodes;
 }

@@ -4,15 +4,16 @@ namespace mpp {
 namespace {
 
 bool has_won(const ElectionRecord& record, std::span<const std::optional<VoteReply>> replies,
-             Candidate candidate) {
+             Candidate candidate, bool may_win_tie) {
   size_t vote_count = 0;
-  // The first voter weighs 3 and each other one 2, so the total weight is odd.
+  // A first voter that breaks ties weighs 3 and each other one 2, so the total weight is odd.
   size_t weight = 0;
   for (size_t index = 0; index < record.voters.size(); ++index) {
     const std::optional<VoteReply>& reply = replies[index];
     if (!reply || reply->candidate != candidate) continue;
     ++vote_count;
-    if (reply->incarnation == record.voters[index].incarnation) weight += index == 0 ? 3 : 2;
+    if (reply->incarnation == record.voters[index].incarnation)
+      weight += index == 0 && may_win_tie ? 3 : 2;
   }
   return weight > record.voters.size() || (vote_count > 0 && vote_count == record.voters.size());
 }
@@ -20,9 +21,10 @@ bool has_won(const ElectionRecord& record, std::span<const std::optional<VoteRep
 }  // namespace
 
 ElectionResult count_votes(const ElectionRecord& record,
-                           std::span<const std::optional<VoteReply>> replies, Candidate candidate) {
+                           std::span<const std::optional<VoteReply>> replies, Candidate candidate,
+                           bool may_win_tie) {
   for (const Candidate winner : {Candidate::kCoordinator, Candidate::kStandby}) {
-    if (!has_won(record, replies, winner)) continue;
+    if (!has_won(record, replies, winner, may_win_tie || winner != candidate)) continue;
     return winner == candidate ? ElectionResult::kWon : ElectionResult::kLost;
   }
   return ElectionResult::kUndecided;

@@ -59,8 +59,10 @@ enum class ElectionResult : uint8_t { kLost, kUndecided, kWon };
 // A candidate wins with a majority of the listed incarnations, in which the first voter breaks a
 // tie, or with the votes of all voters. A node that has restarted may have a disk from before its
 // vote, and may vote again; it therefore counts only in a unanimous result.
-// `replies` has an element for each voter of `record`.
+// `replies` has an element for each voter of `record`. Without `may_win_tie`, a tie that the first
+// voter breaks in favor of `candidate` is undecided.
 ElectionResult count_votes(const ElectionRecord& record,
-                           std::span<const std::optional<VoteReply>> replies, Candidate candidate);
+                           std::span<const std::optional<VoteReply>> replies, Candidate candidate,
+                           bool may_win_tie);
 
 }  // namespace mpp

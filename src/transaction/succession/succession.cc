@@ -33,7 +33,7 @@ void Succession::run_alone(const SuccessionObservation& observation) {
   // cannot win them later. A promoted server has no standby name until it attaches one.
   const Candidate self =
       state_.standby_name.empty() ? Candidate::kStandby : Candidate::kCoordinator;
-  if (count_all_votes(self) != ElectionResult::kUndecided) state_.records.clear();
+  if (count_all_votes(self, true) != ElectionResult::kUndecided) state_.records.clear();
 
   const std::optional<PartnerStatus>& partner = observation.partner;
   if (observation.command >= OperatorCommand::kContinueAlone) {
@@ -71,7 +71,7 @@ void Succession::run_primary(const SuccessionObservation& observation, int delay
   if (!is_election_due(observation, delay_tick_count)) {
     abandon_election();
     if (partner && is_own_standby(partner)) renew_records(observation, *partner);
-  } else if (run_election(Candidate::kCoordinator, observation.command)) {
+  } else if (run_election(Candidate::kCoordinator, observation)) {
     state_.role = SuccessionRole::kAlone;
     state_.is_attachment_enabled = observation.command < OperatorCommand::kContinueAlone;
   }
@@ -94,7 +94,7 @@ void Succession::run_standby(const SuccessionObservation& observation, int delay
   }
   if (!is_election_due(observation, delay_tick_count)) {
     abandon_election();
-  } else if (run_election(Candidate::kStandby, observation.command)) {
+  } else if (run_election(Candidate::kStandby, observation)) {
     state_.role = SuccessionRole::kPromoting;
   }
 }
@@ -152,10 +152,13 @@ bool Succession::is_election_due(const SuccessionObservation& observation,
              int64_t{delay_tick_count} * (has_heard_partner_ ? 1 : kStartupDelayFactor);
 }
 
-bool Succession::run_election(Candidate candidate, OperatorCommand command) {
+bool Succession::run_election(Candidate candidate, const SuccessionObservation& observation) {
   if (!state_.records.empty()) running_election_id_ = state_.records.back().id;
-  const ElectionResult result = count_all_votes(candidate);
-  const bool is_forced = command == OperatorCommand::kForceAlone;
+  // The other half of the voters may have stored a commit that an old disk lacks. The operator's
+  // commands with two voters are exempt, because they must succeed with one of them.
+  const bool may_win_tie = observation.is_disk_confirmed || !has_enough_voters();
+  const ElectionResult result = count_all_votes(candidate, may_win_tie);
+  const bool is_forced = observation.command == OperatorCommand::kForceAlone;
   has_lost_election_ = result == ElectionResult::kLost && !is_forced;
   if (result == ElectionResult::kWon) state_.records.clear();
   return result == ElectionResult::kWon || is_forced;
@@ -167,12 +170,12 @@ void Succession::abandon_election() {
 }
 
 // The standby may have either of the coordinator's records, so the coordinator must win both.
-ElectionResult Succession::count_all_votes(Candidate candidate) {
+ElectionResult Succession::count_all_votes(Candidate candidate, bool may_win_tie) {
   ElectionResult result =
       state_.records.empty() ? ElectionResult::kUndecided : ElectionResult::kWon;
   for (const ElectionRecord& record : state_.records) {
     const auto replies = environment_.collect_votes(record, candidate);
-    result = std::min(result, count_votes(record, replies, candidate));
+    result = std::min(result, count_votes(record, replies, candidate, may_win_tie));
   }
   return result;
 }

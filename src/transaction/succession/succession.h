@@ -22,7 +22,8 @@ struct PartnerStatus {
   uint64_t contested_election_id = 0;
   // The end of the WAL that a coordinator has flushed, or that a standby has replayed.
   uint64_t wal_position = 0;
-  // The data nodes that a coordinator cannot reach, if they are the majority.
+  // The data nodes that a coordinator cannot reach, if they are the majority, or half of the nodes
+  // while its disk is unconfirmed.
   std::vector<Voter> lost_majority = {};
   HistoryState history_state = HistoryState::kConfirmed;
   // Of a server that is not in recovery.
@@ -52,10 +53,13 @@ struct SuccessionObservation {
   // Whether the last connection ended with an orderly shutdown of the partner.
   bool is_partner_shut_down = false;
   bool is_in_recovery = false;
+  // Whether this server's disk is known not to be an old copy.
+  bool is_disk_confirmed = true;
   // On a coordinator: whether the standby lacks flushed WAL, and has confirmed none since the
   // previous tick.
   bool is_replication_stalled = false;
-  // On a standby: whether it reaches most nodes of its coordinator's PartnerStatus::lost_majority.
+  // On a standby: whether it could serve with the nodes that it reaches, while its coordinator
+  // reports a PartnerStatus::lost_majority.
   bool is_partner_isolated = false;
   // On a standby: whether it has streamed from a coordinator whose disk is an old copy.
   bool has_followed_old_disk = false;
@@ -118,9 +122,9 @@ class Succession {
   [[nodiscard]] bool is_election_due(const SuccessionObservation& observation,
                                      int delay_tick_count) const;
   // Returns whether the server may continue alone.
-  bool run_election(Candidate candidate, OperatorCommand command);
+  bool run_election(Candidate candidate, const SuccessionObservation& observation);
   void abandon_election();
-  ElectionResult count_all_votes(Candidate candidate);
+  ElectionResult count_all_votes(Candidate candidate, bool may_win_tie);
 
   SuccessionEnvironment& environment_;
   SuccessionState state_;

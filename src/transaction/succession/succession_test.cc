@@ -49,6 +49,7 @@ struct Server final : SuccessionEnvironment {
     SuccessionObservation observation{.partner = std::move(partner),
                                       .connection_count = 1,
                                       .is_in_recovery = state.role == kStandby,
+                                      .is_disk_confirmed = is_disk_confirmed,
                                       .is_partner_isolated = is_partner_isolated,
                                       .is_replica_current = true,
                                       .command = command};
@@ -87,6 +88,7 @@ struct Server final : SuccessionEnvironment {
   std::optional<Succession> succession;
   std::map<uint64_t, std::vector<std::optional<VoteReply>>> replies;
   NodeSet reachable_nodes;
+  bool is_disk_confirmed = true;
   bool is_partner_isolated = false;
   std::set<uint64_t> commits;
   size_t confirmed_commit_count = 0;
@@ -138,6 +140,16 @@ TEST_F(SuccessionTest, TwoVotersElectOnlyOnCommand) {
   EXPECT_EQ(standby.state.role, kStandby);
   standby.run_tick(std::nullopt, OperatorCommand::kContinueAlone);
   EXPECT_EQ(standby.state.role, kPromoting);
+}
+
+TEST_F(SuccessionTest, UnconfirmedDiskWinsNoTie) {
+  nodes.voters = 0b1111;
+  run_connected();
+  standby.is_disk_confirmed = false;
+  standby.run_partitioned(0b0011);
+  EXPECT_EQ(standby.state.role, kStandby);
+  standby.run_partitioned(0b0111);
+  EXPECT_EQ(standby.state.role, kAlone);
 }
 
 TEST_F(SuccessionTest, SecondVoteOfANodeWithAnOldDiskDoesNotCount) {

@@ -32,6 +32,9 @@ struct Header {
   // 1 or 2; 0 if no layout is stored.
   BlockNumber first_block = 0;
   uint64_t byte_count = 0;
+  // By node index: the quorum nodes, while they differ from the layout's nodes with replicas.
+  // Otherwise all are false, as in the unused bytes after the header of releases up to 0.2.1.
+  std::array<bool, kMaxNodeCount> is_previous_node{};
 
   [[nodiscard]] BlockNumber get_block_number(size_t offset) const {
     return first_block + 2 * (offset / kBytesPerBlock);
@@ -57,16 +60,23 @@ void write_block(BlockNumber block_number, std::string_view bytes) {
 
 Header read_header() { return deserialize<Header>(read_block(0, sizeof(Header))); }
 
-uint64_t write_layout(const ClusterLayout& layout) {
+uint64_t flush_header(const Header& header) {
+  write_block(0, serialize(header));
+  call_postgres([] { XLogFlush(XactLastRecEnd); });
+  return XactLastRecEnd;
+}
+
+uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes = {}) {
   const std::string bytes = serialize(layout);
-  const Header header{kFormatVersion, read_header().first_block % 2 + 1, bytes.size()};
+  Header header{kFormatVersion, read_header().first_block % 2 + 1, bytes.size()};
+  if (quorum_nodes != list_nodes_with_replicas(layout.map)) {
+    for (const NodeIndex index : quorum_nodes) header.is_previous_node[index] = true;
+  }
   for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerBlock) {
     write_block(header.get_block_number(offset),
                 std::string_view(bytes).substr(offset, kBytesPerBlock));
   }
-  write_block(0, serialize(header));
-  call_postgres([] { XLogFlush(XactLastRecEnd); });
-  return XactLastRecEnd;
+  return flush_header(header);
 }
 
 ClusterLayout make_first_layout() {
@@ -97,8 +107,7 @@ void create_layout() {
   if (read_header().format_version == 0 && std::filesystem::file_size(path) > BLCKSZ) {
     throw_error(sqlstate::kDataCorrupted, "block 0 of file \"{}\" is empty", path);
   }
-  write_block(0, serialize(Header{kFormatVersion}));
-  call_postgres([] { XLogFlush(XactLastRecEnd); });
+  flush_header({kFormatVersion});
   write_layout(make_first_layout());
 }
 
@@ -131,7 +140,7 @@ ClusterLayout load_layout() {
   if (std::string list; std::getline(std::ifstream(kEditedNodesMarkerName), list) &&
                         parse_node_list(list) == get_configured_nodes()) {
     apply_edited_nodes(get_configured_nodes(), layout);
-    write_layout(layout);
+    write_layout(layout, read_quorum_nodes(layout));
     std::filesystem::remove(kEditedNodesMarkerName);
   }
   has_mirrored_layout =
@@ -144,9 +153,24 @@ size_t get_target_copy_count() {
   return std::max<size_t>(get_copy_count(), has_mirrored_layout ? 2 : 1);
 }
 
-uint64_t flush_layout(const ClusterLayout& layout) {
+uint64_t flush_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes) {
   log_all_vote_numbers();
-  return write_layout(layout);
+  return write_layout(layout, quorum_nodes);
+}
+
+std::set<NodeIndex> read_quorum_nodes(const ClusterLayout& layout) {
+  const Header header = read_header();
+  std::set<NodeIndex> previous_nodes;
+  for (NodeIndex index = 0; index < kMaxNodeCount; ++index) {
+    if (header.is_previous_node[index]) previous_nodes.insert(index);
+  }
+  return previous_nodes.empty() ? list_nodes_with_replicas(layout.map) : previous_nodes;
+}
+
+void clear_previous_nodes() {
+  Header header = read_header();
+  if (std::ranges::count(std::exchange(header.is_previous_node, {}), true) > 0)
+    flush_header(header);
 }
 
 }  // namespace mpp

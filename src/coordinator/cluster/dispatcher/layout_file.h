@@ -3,6 +3,8 @@
 // The durable ClusterLayout. Loading and flushing need a transaction, and throw Error or
 // PostgresError.
 
+#include <set>
+
 #include "engine/control/cluster_layout.h"
 
 namespace mpp {
@@ -16,7 +18,14 @@ ClusterLayout load_layout();
 size_t get_target_copy_count();
 
 // Atomically replaces the stored layout, after the vote numbers that have been received so far.
-// Returns the end of its WAL, which is flushed.
-uint64_t flush_layout(const ClusterLayout& layout);
+// `quorum_nodes` is the result of list_quorum_nodes() until the layout has taken effect. Returns
+// the end of its WAL, which is flushed.
+uint64_t flush_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes);
+
+// Returns the quorum nodes that belong to `layout`, which must be the stored one.
+std::set<NodeIndex> read_quorum_nodes(const ClusterLayout& layout);
+
+// Records that the stored layout has taken effect, so that its own nodes are the quorum nodes.
+void clear_previous_nodes();
 
 }  // namespace mpp

@@ -183,17 +183,19 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
 // the server has a standby. A node that has lost its disk cannot object, so it does not count. Once
 // all nodes have answered, waiting could reveal nothing more.
 void NodeSupervisor::run_deferred_activations() {
-  if (get_history_state() == HistoryState::kUnconfirmed) {
-    const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  const auto have_confirmed = [&](const std::set<NodeIndex>& listed_nodes) {
     const size_t consent_count = std::ranges::count_if(
         listed_nodes, [&](NodeIndex index) { return nodes_[index].has_accepted_disk; });
     const bool is_half_enough =
         is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= objection_deadline_;
-    if (2 * consent_count + (is_half_enough ? 1 : 0) > listed_nodes.size() ||
-        std::ranges::all_of(listed_nodes,
-                            [&](NodeIndex index) { return nodes_[index].has_answered; }))
-      confirm_history();
-  }
+    return 2 * consent_count + (is_half_enough ? 1 : 0) > listed_nodes.size() ||
+           std::ranges::all_of(listed_nodes,
+                               [&](NodeIndex index) { return nodes_[index].has_answered; });
+  };
+  // A disk from within a change of the set of nodes may lack a commit of either set.
+  if (get_history_state() == HistoryState::kUnconfirmed && have_confirmed(list_quorum_nodes()) &&
+      have_confirmed(list_nodes_with_replicas()))
+    confirm_history();
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (const auto is_disk_outdated = std::exchange(nodes_[index].deferred_activation, {}))
       activate_node(index, *is_disk_outdated);
@@ -210,7 +212,8 @@ void NodeSupervisor::release_node(NodeIndex node_index, const std::string& reaso
 
 void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
   // Another node may be left over from the cluster whose backup was restored here.
-  const bool is_listed = list_nodes_with_replicas().contains(node_index);
+  const bool is_listed =
+      list_nodes_with_replicas().contains(node_index) || list_quorum_nodes().contains(node_index);
   if (is_listed && is_superseded(history_, state)) {
     is_superseded_ = true;
     wake_main_thread_();

@@ -37,6 +37,8 @@ ShardControl::ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layo
       nodes_(layout.nodes),
       controller_(*this, layout, make_options(nodes_)) {
   if (get_control_state().is_newly_promoted.exchange(false)) controller_.skip_recovery_delay();
+  // The previous dispatcher has stopped before its change of the set of nodes took effect.
+  if (list_quorum_nodes() != list_nodes_with_replicas()) controller_.republish_layout();
 }
 
 bool ShardControl::handle_message(const NodeMessage& message) {
@@ -176,7 +178,7 @@ uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
 // An older disk of the coordinator asks the nodes of its own map. When the set of nodes changes,
 // half of the previous set must therefore be able to detect a disk without the change.
 bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
-  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
   if (listed_nodes == list_nodes_with_replicas(layout.map)) return true;
   if (position_request_id_ == 0) position_request_id_ = supervisor_.allocate_request_id();
   size_t up_count = 0;
@@ -204,7 +206,7 @@ void ShardControl::write_layout(const ClusterLayout& layout) {
   hit_fault_point("shard_map_before_flush");
   call_postgres([] { StartTransactionCommand(); });
   // A backup takes the nodes' snapshots in its pause, and needs the map that belongs to them.
-  layout_position_ = exclude_commit_pause(true) ? flush_layout(layout) : 0;
+  layout_position_ = exclude_commit_pause(true) ? flush_layout(layout, list_quorum_nodes()) : 0;
   call_postgres([] { CommitTransactionCommand(); });
   hit_fault_point("shard_map_after_flush");
 }
@@ -214,7 +216,11 @@ bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
   if (layout_position_ == 0 || !try_replicate_in_dispatcher(layout_position_) ||
       !try_store_layout_position(layout))
     return false;
-  publish_shard_map(layout.map, layout.nodes);
+  call_postgres([] { StartTransactionCommand(); });
+  publish_shard_map(layout, list_nodes_with_replicas(layout.map));
+  // A commit that the previous nodes have acknowledged precedes this record.
+  clear_previous_nodes();
+  call_postgres([] { CommitTransactionCommand(); });
   if (std::exchange(nodes_, layout.nodes) != layout.nodes) supervisor_.update_endpoints();
   next_summary_time_ = {};
   return true;

@@ -11,11 +11,11 @@
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/settings.h"
 
-#include "postgres/server.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xlog.h"
-#include "libpq/libpq-be.h"
+#include "libpq/libpq.h"
 #include "replication/logicalworker.h"
 #include "storage/ipc.h"
 #include "storage/latch.h"
@@ -46,6 +46,20 @@ bool is_commit_acknowledged() {
          !RecoveryInProgress();
 }
 
+bool has_client_given_up() {
+  return MyProcPort != nullptr &&
+         (QueryCancelPending || has_commit_timed_out() || !call_postgres(pq_check_connection));
+}
+
+std::string describe_missing_quorum() {
+  std::string message = "a commit needs half of the data nodes";
+  for (const NodeIndex index : list_quorum_nodes()) {
+    if (!is_node_up(index))
+      return fmt::format("{}, and {}", message, make_node_error(index).get_info().message);
+  }
+  return message;
+}
+
 class PositionRequests {
  public:
   PositionRequests(uint64_t position, std::span<const NodeIndex> participants)
@@ -66,8 +80,8 @@ class PositionRequests {
       } else if (ProcDiePending) {
         return false;
       } else if (Clock::now() - quorum_time >= get_peer_timeout()) {
-        if (MyProcPort != nullptr && (QueryCancelPending || has_statement_timed_out()))
-          return false;
+        if (!std::exchange(has_logged_wait_, true)) write_log(describe_missing_quorum());
+        if (has_client_given_up()) return false;
         // A request may have failed on a connection that still exists.
         if (replies_.empty()) asked_connections_.clear();
       }
@@ -76,9 +90,9 @@ class PositionRequests {
 
  private:
   void send_requests() {
-    const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+    const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
     required_count_ = (listed_nodes.size() + 1) / 2;
-    // Half of the nodes can decide an election.
+    // One of two nodes can promote a standby with an old disk.
     preferred_count_ = is_standby_configured() ? listed_nodes.size() / 2 + 1 : required_count_;
     stored_count_ = std::ranges::count_if(
         stored_nodes_, [&](NodeIndex index) { return listed_nodes.contains(index); });
@@ -127,6 +141,7 @@ class PositionRequests {
   size_t stored_count_ = 0;
   size_t required_count_ = 0;
   size_t preferred_count_ = 0;
+  bool has_logged_wait_ = false;
 };
 
 }  // namespace
@@ -138,13 +153,8 @@ void require_commit_quorum() {
         return get_control_state().is_minority_accepted || !are_most_nodes_down();
       }))
     return;
-  for (const NodeIndex index : list_nodes_with_replicas()) {
-    if (is_node_up(index)) continue;
-    throw Error(sqlstate::kConnectionFailure,
-                fmt::format("a commit needs half of the data nodes, and {}",
-                            make_node_error(index).get_info().message),
-                {}, "Start the nodes. If they are lost, run \"mppctl start --force\".");
-  }
+  throw Error(sqlstate::kConnectionFailure, describe_missing_quorum(), {},
+              "Start the nodes. If they are lost, run \"mppctl start --force\".");
 }
 
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept {

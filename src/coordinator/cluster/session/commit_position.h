@@ -14,10 +14,11 @@ namespace mpp {
 // for mpp.peer_timeout, or PostgresError.
 void require_commit_quorum();
 
-// For the commit callback. Waits until enough nodes have flushed `position`, the end of a commit
-// record. `participants` are asked first. If too few nodes remain, it waits for their return. A
-// cancel request or statement_timeout then closes the client's connection after mpp.peer_timeout.
-// Does nothing unless `position` is flushed, also on a required standby.
+// For the end of a transaction. Waits until enough nodes have flushed `position`, the end of a
+// commit record. `participants` are asked first. If too few nodes remain, it waits for their
+// return. After mpp.peer_timeout, a cancel request, has_commit_timed_out() or the client's exit
+// ends that wait, and closes the client's connection. Does nothing unless `position` is flushed,
+// also on a required standby.
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept;
 
 }  // namespace mpp

@@ -27,6 +27,7 @@ extern "C" {
 #include "replication/logicalworker.h"
 #include "storage/ipc.h"
 #include "utils/guc.h"
+#include "utils/resowner.h"
 #include "utils/snapmgr.h"
 }
 
@@ -201,13 +202,35 @@ void run_phase_two(Gxid gxid, std::vector<NodeIndex> participants, bool is_commi
 
 bool is_in_commit_callback = false;
 
-// If the postmaster dies, a wait in the commit callback exits the process. PostgreSQL's exit
+// A commit whose position the nodes have yet to store.
+struct UnstoredCommit {
+  uint64_t position = 0;
+  std::vector<NodeIndex> participants;
+};
+
+std::optional<UnstoredCommit> unstored_commit;
+
+// The commit is already visible, so its locks would protect nothing during a wait for lost nodes.
+void store_commit_after_lock_release(ResourceReleasePhase phase, bool /*is_commit*/,
+                                     bool /*is_top_level*/, void* /*argument*/) {
+  if (phase != RESOURCE_RELEASE_AFTER_LOCKS || !unstored_commit) return;
+  // An owner that is being released accepts no wait event set.
+  ResourceOwner owner = std::exchange(CurrentResourceOwner, nullptr);
+  is_in_commit_callback = true;
+  store_commit_position(unstored_commit->position, unstored_commit->participants);
+  is_in_commit_callback = false;
+  unstored_commit.reset();
+  CurrentResourceOwner = owner;
+}
+
+// If the postmaster dies, a wait in a commit callback exits the process. PostgreSQL's exit
 // handlers would then try to abort the committed transaction, which is a PANIC, and would release
-// its locks although the standby may lack the commit. This handler ends the process before those
-// run.
-void install_commit_exit_handler() {
+// its locks although the standby may lack the commit. The exit handler ends the process before
+// those run.
+void install_commit_callbacks() {
   static bool is_installed = false;
   if (std::exchange(is_installed, true)) return;
+  RegisterResourceReleaseCallback(store_commit_after_lock_release, nullptr);
   before_shmem_exit(
       [](int, Datum) {
         if (is_in_commit_callback) _exit(2);
@@ -332,7 +355,7 @@ void refuse_prepare_transaction() {
 }
 
 void prepare_commit() {
-  call_postgres(install_commit_exit_handler);
+  call_postgres(install_commit_callbacks);
   run_phase_one();
   if (!is_commit_synchronous()) return;
   require_commit_quorum();
@@ -349,12 +372,12 @@ void prepare_two_phase_decision() {
 
 void end_transaction(bool is_committed) noexcept {
   is_in_commit_callback = is_committed;
-  const TransactionState finished = std::exchange(state, {});
+  TransactionState finished = std::exchange(state, {});
   const bool is_replicated = finish_commit_replication(is_committed);
   if (is_replicated) run_phase_two(finished.context.gxid, finished.participants, is_committed);
   release_shard_locks();
   if (is_committed && finished.is_synchronous) {
-    store_commit_position(XactLastCommitEnd, finished.participants);
+    unstored_commit = {XactLastCommitEnd, std::move(finished.participants)};
   } else if (finished.is_preparing) {
     // PostgreSQL keeps only the start of that record.
     store_commit_position(ProcLastRecPtr + 1, {});

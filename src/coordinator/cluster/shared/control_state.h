@@ -15,6 +15,8 @@ namespace mpp {
 struct PublishedMap {
   ShardMap map;
   std::vector<ClusterNode> nodes;
+  // See list_quorum_nodes().
+  std::vector<NodeIndex> quorum_nodes;
 };
 
 struct ControlState {

@@ -21,13 +21,13 @@ namespace {
 struct MapCache {
   Mutex mutex;
   uint64_t version ABSL_GUARDED_BY(mutex) = 0;
-  std::shared_ptr<const ShardMap> map ABSL_GUARDED_BY(mutex);
+  std::shared_ptr<const PublishedMap> published ABSL_GUARDED_BY(mutex);
   // The last one is current. The others keep references valid, and only a resize adds one.
   std::list<std::vector<ClusterNode>> node_lists ABSL_GUARDED_BY(mutex) = {get_configured_nodes()};
 };
 
 struct CachedMap {
-  std::shared_ptr<const ShardMap> map;
+  std::shared_ptr<const PublishedMap> published;
   const std::vector<ClusterNode>* nodes;
 };
 
@@ -37,18 +37,15 @@ CachedMap read_cache() {
   const MutexLock lock(cache.mutex);
   const SharedMessage<PublishedMap>& message = get_control_state().published_map;
   if (const uint64_t version = message.get_version(); version != cache.version) {
-    PublishedMap published = message.read_value();
-    cache.map = std::make_shared<const ShardMap>(std::move(published.map));
-    if (published.nodes != cache.node_lists.back())
-      update_data_nodes(cache.node_lists.emplace_back(std::move(published.nodes)));
+    cache.published = std::make_shared<const PublishedMap>(message.read_value());
+    if (cache.published->nodes != cache.node_lists.back())
+      update_data_nodes(cache.node_lists.emplace_back(cache.published->nodes));
     cache.version = version;
   }
-  return {cache.map, &cache.node_lists.back()};
+  return {cache.published, &cache.node_lists.back()};
 }
 
-}  // namespace
-
-std::shared_ptr<const ShardMap> get_shard_map() {
+std::shared_ptr<const PublishedMap> get_published_map() {
   const auto is_published = [] { return get_control_state().published_map.get_version() != 0; };
   if (!is_published() && RecoveryInProgress()) {
     throw Error(sqlstate::kFeatureNotSupported,
@@ -56,13 +53,21 @@ std::shared_ptr<const ShardMap> get_shard_map() {
                 "Connect to the coordinator, for example with target_session_attrs=primary.");
   }
   if (!is_published() && !wait_for_dispatcher(is_published)) throw make_node_error(0);
-  return read_cache().map;
+  return read_cache().published;
+}
+
+}  // namespace
+
+std::shared_ptr<const ShardMap> get_shard_map() {
+  const std::shared_ptr<const PublishedMap> published = get_published_map();
+  return {published, &published->map};
 }
 
 const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes; }
 
-void publish_shard_map(const ShardMap& map, const std::vector<ClusterNode>& nodes) {
-  get_control_state().published_map.write_value({map, nodes});
+void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes) {
+  get_control_state().published_map.write_value(
+      {layout.map, layout.nodes, {quorum_nodes.begin(), quorum_nodes.end()}});
   read_cache();
 }
 
@@ -76,8 +81,13 @@ std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map) {
   return node_indexes;
 }
 
+std::set<NodeIndex> list_quorum_nodes() {
+  const std::shared_ptr<const PublishedMap> published = get_published_map();
+  return {published->quorum_nodes.begin(), published->quorum_nodes.end()};
+}
+
 bool are_most_nodes_down() {
-  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
   const size_t up_count = std::ranges::count_if(listed_nodes, [](NodeIndex index) {
     return get_node_status(index).get_state() == NodeState::kUp;
   });

@@ -13,15 +13,18 @@ namespace mpp {
 std::shared_ptr<const ShardMap> get_shard_map();
 // Returns the nodes that it lists.
 std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map = *get_shard_map());
+// Returns the nodes of which half must store each commit's position. They are those of the map,
+// unless the dispatcher has started with a layout whose change of that set has not taken effect.
+std::set<NodeIndex> list_quorum_nodes();
 // Returns whether fewer than half of those nodes are up.
 bool are_most_nodes_down();
 
 // Returns the newest published node list, or the configured one before the first map. After a call
-// of any of these three functions, get_data_nodes() has every node of the result.
+// of any of these functions, get_data_nodes() has every node of the result.
 const std::vector<ClusterNode>& get_cluster_nodes();
 inline uint32_t get_node_count() { return get_cluster_nodes().size(); }
 
-// For the dispatcher's main thread. Precondition: both are durable, also on the standby.
-void publish_shard_map(const ShardMap& map, const std::vector<ClusterNode>& nodes);
+// For the dispatcher's main thread. Precondition: `layout` is durable, also on the standby.
+void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes);
 
 }  // namespace mpp

@@ -18,8 +18,7 @@ HistoryState get_history_state();
 void confirm_history();
 // Undoes the confirmation of a new coordinator, which needed no data node.
 void revoke_history_confirmation();
-// Lets half of the data nodes confirm the disk, as after an election, which half of them can
-// decide.
+// Lets half of the data nodes confirm the disk, although only the other half may know a commit.
 void allow_half_of_nodes();
 bool is_half_of_nodes_allowed();
 // For the dispatcher's network thread.

@@ -79,7 +79,7 @@ void disconnect_cancelled_client() {
   sigset_t pending_signals;
   sigpending(&pending_signals);
   if (MyProc->syncRepState == SYNC_REP_WAITING &&
-      (has_statement_timed_out() || sigismember(&pending_signals, SIGINT) == 1)) {
+      (has_commit_timed_out() || sigismember(&pending_signals, SIGINT) == 1)) {
     shutdown(MyProcPort->sock, SHUT_RDWR);
   }
 }
@@ -91,10 +91,13 @@ TimeoutId get_cancel_check_timeout() {
 
 }  // namespace
 
-bool has_statement_timed_out() {
-  return StatementTimeout > 0 &&
-         TimestampDifferenceExceeds(GetCurrentStatementStartTimestamp(), GetCurrentTimestamp(),
-                                    StatementTimeout);
+bool has_commit_timed_out() {
+  const auto has_expired = [](TimestampTz start_time, int timeout_ms) {
+    return timeout_ms > 0 &&
+           TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(), timeout_ms);
+  };
+  return has_expired(GetCurrentStatementStartTimestamp(), StatementTimeout) ||
+         has_expired(GetCurrentTransactionStartTimestamp(), TransactionTimeout);
 }
 
 bool is_standby_configured() {

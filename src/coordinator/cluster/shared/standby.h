@@ -39,11 +39,12 @@ Error make_standby_timeout_error();
 // Returns whether the current transaction, if it committed now, would have a commit record that is
 // flushed, also on a required standby.
 [[nodiscard]] bool is_commit_synchronous();
-// PostgreSQL disables statement_timeout before a commit. Safe in a signal handler.
-[[nodiscard]] bool has_statement_timed_out();
+// Returns whether statement_timeout or transaction_timeout has expired. PostgreSQL disables both
+// before a commit. Safe in a signal handler.
+[[nodiscard]] bool has_commit_timed_out();
 // The last step before a record for which PostgreSQL waits for the standby. Until
 // finish_commit_replication(), a cancel request cannot end that wait. Once the wait has lasted for
-// mpp.peer_timeout, a cancel request or statement_timeout closes the client's connection instead.
+// mpp.peer_timeout, a cancel request or such a timeout closes the client's connection instead.
 void begin_commit_replication();
 // Called at the end of every transaction. Returns false if its commit record is not replicated,
 // which happens only while the server stops.
