@@ -1,4 +1,4 @@
-# A recheck misses the change of a nested statement (open)
+# A recheck missed the change of a nested statement
 
 - **Found by:** PostgreSQL's isolation specification eval-plan-qual, in the independent test of SQL.
 - **Symptom:** A WITH query updates a row after waiting for another transaction, and its function updates the
@@ -6,5 +6,7 @@
   PostgreSQL skips it too.
 - **Cause:** The search for the newest version stops at the first one that the transaction has changed itself.
   A heap follows the chain to its end, and reports the command that made the last version.
-- **Fix:** None. It needs the data nodes to follow a transaction's own versions.
-- **Test:** `tests/test_row_read_ahead.py`, expected to fail.
+- **Fix:** When a recheck meets the transaction's own change, the session asks the node for the row's last
+  version, including its own, at the cost of one round trip. A row that the transaction has moved to another
+  shard or partition counts as changed by the command that moved it.
+- **Test:** `tests/test_row_read_ahead.py`.

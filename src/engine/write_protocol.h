@@ -110,6 +110,9 @@ struct ReadRowVersions {
   std::vector<RowId> row_ids;
   bool is_newest_version_requested = false;
   uint64_t max_row_bytes = UINT64_MAX;
+  // The newest version may be the transaction's own. If the transaction has deleted it, the status
+  // is kDeleted, and kSelfModified only if the row has moved.
+  bool follows_own_updates = false;
 };
 
 enum class RowStatus : uint8_t {

@@ -204,6 +204,22 @@ TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, LockReq
   return TM_Ok;
 }
 
+// lock_version() stops at the first version that the transaction has changed. After another
+// transaction's update, a heap continues to the last one, whose command decides whether the
+// statement skips the row or fails.
+TM_Result lock_last_version(Relation relation, RowCache& cache, int64_t& locator,
+                            const LockRequest& request, TM_FailureData& failure) {
+  const int64_t first_locator = locator;
+  TM_Result result = lock_version(relation, cache, locator, request, failure);
+  if (result != TM_SelfModified || !failure.traversed) return result;
+  const RowResult last = cache.read_last_version(first_locator);
+  if (last.status != RowStatus::kOk) return convert_status(last, request, failure);
+  locator = make_row_locator(get_locator_shard(first_locator), last.row_id);
+  result = lock_version(relation, cache, locator, request, failure);
+  failure.traversed = true;
+  return result;
+}
+
 void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xmax) {
   slot->tts_tableOid = RelationGetRelid(relation);
   set_slot_transactions(slot, GetTopTransactionId(), xmax);
@@ -426,7 +442,7 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
                               .follows_updates = (flags & TUPLE_LOCK_FLAG_FIND_LAST_VERSION) != 0};
     const TM_Result result = mode == LockTupleKeyShare
                                  ? lock_key(relation, cache, locator, request, slot, *failure)
-                                 : lock_version(relation, cache, locator, request, *failure);
+                                 : lock_last_version(relation, cache, locator, request, *failure);
     if (result == TM_Updated && mode != LockTupleKeyShare && !IsolationUsesXactSnapshot())
       queue_for_missed_row(relation, locator, request);
     if (result != TM_Ok) return result;

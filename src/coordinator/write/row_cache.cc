@@ -266,6 +266,18 @@ CachedRow RowCache::load_row(int64_t locator) {
   return rows_.at(locator);
 }
 
+RowResult RowCache::read_last_version(int64_t locator) const {
+  const ShardRoute leader = lock_shard_leader(get_locator_shard(locator));
+  // A schema without columns reads no values.
+  const ReadRowVersions request{.transaction = make_lookup_context(),
+                                .replica = leader.replica,
+                                .schema = {.storage_id = table_->schema.storage_id},
+                                .row_ids = {get_locator_row_id(locator)},
+                                .is_newest_version_requested = true,
+                                .follows_own_updates = true};
+  return PendingReply(leader.node_index, request).await<RowVersionsReply>().results.at(0);
+}
+
 void RowCache::store_row(const CachedRow& row, int64_t locator, TupleTableSlot* slot) const {
   static MemoryContext datum_context = make_memory_context(TopMemoryContext);
   MemoryContextReset(datum_context);

@@ -89,6 +89,9 @@ class RowCache {
                                     uint32_t row) const;
   // Returns the version with its content, reading it if necessary.
   CachedRow load_row(int64_t locator);
+  // Returns the status of the row's last version, which may be the transaction's own; see
+  // ReadRowVersions::follows_own_updates. Does not cache it.
+  [[nodiscard]] RowResult read_last_version(int64_t locator) const;
   // The slot owns the datums afterwards.
   void store_row(const CachedRow& row, int64_t locator, TupleTableSlot* slot) const;
 

@@ -15,7 +15,7 @@ namespace {
 
 struct VersionMaps {
   absl::flat_hash_map<RowId, StoredVersion> by_row_id;
-  // Among the versions that committed transactions created.
+  // Among the versions that committed transactions created; see also `follows_own_updates`.
   absl::flat_hash_map<RowId, StoredVersion> newest_by_origin;
 };
 
@@ -54,6 +54,7 @@ class RowLocker {
     bool has_update_intent = false;
     bool stops_at_conflict = false;
     bool may_be_removed = false;
+    bool follows_own_updates = false;
   };
 
   template <typename Request>
@@ -128,7 +129,7 @@ class RowLocker {
             versions_.by_row_id.try_emplace(version.identity.row_id, version);
         if (owner == kInvalidGxid || owner == gxid_) entry->second = version;
       }
-      if (owner != kInvalidGxid) continue;
+      if (owner != kInvalidGxid && !(options_.follows_own_updates && owner == gxid_)) continue;
       for (const StoredVersion& version :
            describe_versions(*segment, select_newest(*segment, matches.by_origin), gxid_)) {
         StoredVersion& newest = versions_.newest_by_origin[version.identity.origin];
@@ -224,7 +225,11 @@ class RowLocker {
     const RowVersions& versions = version.segment->versions;
     const Gxid deleter = versions.find_undecided_deleter(version.identity.position, gxid_);
     if (deleter != kInvalidGxid && deleter == gxid_) {
-      result.status = RowStatus::kSelfModified;
+      const bool is_final_deletion =
+          options_.follows_own_updates &&
+          !versions.get_deletion_intents().at(gxid_).get_moved_positions().contains(
+              version.identity.position);
+      result.status = is_final_deletion ? RowStatus::kDeleted : RowStatus::kSelfModified;
       result.gxid = gxid_;
       result.command_id = version.own_deleter_command_id;
       return;
@@ -350,7 +355,8 @@ RowVersionsReply lock_row_by_key(NodeStore& store, const LockRowByKey& request) 
 
 RowVersionsReply read_row_versions(NodeStore& store, const ReadRowVersions& request) {
   return RowLocker(store, request,
-                   {.is_newest_version_requested = request.is_newest_version_requested})
+                   {.is_newest_version_requested = request.is_newest_version_requested,
+                    .follows_own_updates = request.follows_own_updates})
       .serve_row_ids(request.row_ids, request.max_row_bytes);
 }
 
