@@ -289,7 +289,6 @@ def test_inputs_on_the_nodes_have_their_own_line_ends(connection, options):
     assert connection.execute("SELECT sum(id) FROM t").fetchone() == (3 * 5050,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the values precede the routing")
 def test_row_that_stays_in_its_partition_keeps_its_generated_column(oracle):
     function = "OR REPLACE FUNCTION compute_tax(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 +"
     oracle.execute(f"""{FORCE_NODES};

@@ -4,7 +4,9 @@
 #include "coordinator/query/source_order.h"
 
 extern "C" {
+#include "access/transam.h"
 #include "parser/parsetree.h"
+#include "rewrite/rewriteHandler.h"
 }
 
 namespace mpp {
@@ -115,6 +117,24 @@ bool may_change_key(const Query& upsert, const ChangeTarget& target) {
   return false;
 }
 
+// The change query computes the generated columns of all rows that may move to another partition,
+// but PostgreSQL keeps them in those that stay. That is the same unless a function was replaced.
+// Throws PostgresError.
+bool has_replaceable_generated_column(Relation table) {
+  const auto is_user_function = [](Oid oid, void*) { return oid >= FirstNormalObjectId; };
+  const auto calls_user_function = [&](Node* node, Index) {
+    return call_postgres([&] { return check_functions_in_node(node, is_user_function, nullptr); });
+  };
+  for (int number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
+    if (TupleDescAttr(table->rd_att, number - 1)->attgenerated != '\0' &&
+        has_descendant(call_postgres([&] { return build_column_default(table, number); }),
+                       calls_user_function)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // A join of VALUES or a function with a distributed table returns its rows in no order. Throws
 // Error or PostgresError.
 bool may_return_in_order(Query* insert) {
@@ -139,6 +159,10 @@ const char* find_unsupported_clause(Query* statement, const ChangeTarget& target
   if (!has_only_known_fields(*statement) ||
       !has_only_known_fields(*rt_fetch(statement->resultRelation, statement->rtable))) {
     return "a clause that only the coordinator can evaluate";
+  }
+  if (target.is_partition_key_assigned &&
+      call_cpp([&] { return has_replaceable_generated_column(target.relation); })) {
+    return "a change of the partition key, and a column that a user-defined function generates";
   }
   if (statement->commandType != CMD_INSERT || !has_ordered_source(*statement)) return nullptr;
   // Clients match such rows with their input by position.
