@@ -170,7 +170,7 @@ def test_merge_deletes_a_row_before_its_key_is_taken(connection):
     ids=["update", "merge"],
 )
 def test_key_is_not_taken_before_it_is_freed(connection, statement):
-    # A volatile function keeps the rows in the lock order, which here is that of their keys.
+    # With a volatile function, the rows are processed in the order of their keys.
     create_invoices(connection, REPLICATED)
     connection.execute("""
         CREATE FUNCTION shift_key(int) RETURNS int LANGUAGE plpgsql
@@ -216,13 +216,8 @@ def test_trigger_maintains_a_copy_by_key(connection, timing, statement, is_valid
     "statement",
     [
         "UPDATE t SET position = position - 1",
-        pytest.param(
-            """MERGE INTO t USING t s ON s.position = t.position
-                WHEN MATCHED THEN UPDATE SET position = t.position - 1, version = DEFAULT""",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a volatile action is not predicted"
-            ),
-        ),
+        """MERGE INTO t USING t s ON s.position = t.position
+            WHEN MATCHED THEN UPDATE SET position = t.position - 1, version = DEFAULT""",
     ],
     ids=["update", "volatile_merge"],
 )
@@ -245,8 +240,105 @@ def test_key_update_needs_no_temporary_file(connection):
     assert connection.execute("UPDATE t SET id = -id").rowcount == 400000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chain spans several batches")
+def test_ordered_keys_need_no_temporary_file(connection):
+    connection.execute("""
+        CREATE TABLE t (id text PRIMARY KEY);
+        CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER ignore_row AFTER UPDATE OR DELETE ON t
+            FOR EACH ROW EXECUTE FUNCTION ignore_row();
+        INSERT INTO t SELECT lpad(n::text, 1000) FROM generate_series(1, 12000) n;
+        SET work_mem = '64MB'; SET temp_file_limit = '64kB'""")
+    assert capture_outcome(connection, "UPDATE t SET id = id || 'x'").sqlstate is None
+    # The first row inserts the key that the last row frees.
+    statement = """MERGE INTO t USING (SELECT n FROM generate_series(0, 12000) n ORDER BY n) s
+        ON id = lpad(n::text, 1000) || 'x' WHEN MATCHED THEN DELETE
+        WHEN NOT MATCHED THEN INSERT VALUES (lpad('12000', 1000) || 'x')"""
+    assert capture_outcome(connection, statement).sqlstate == "23505"
+
+
 def test_long_chain_on_the_coordinator(oracle):
     oracle.execute(f"""SET mpp.bulk_modification_rows = -1; {PLAIN};
         INSERT INTO t SELECT generate_series(1, 100000)""")
     oracle.assert_same_result("UPDATE t SET id = id - 1")
+
+
+COPY_FUNCTIONS = """
+    CREATE FUNCTION copy_value(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+    CREATE FUNCTION read_value(int) RETURNS int LANGUAGE plpgsql
+        AS 'BEGIN PERFORM FROM t WHERE id = 0; RETURN $1; END'"""
+
+
+@pytest.mark.parametrize("table", [PLAIN, PARTITIONED], ids=["hash", "range"])
+def test_chain_that_cannot_be_predicted(oracle, table):
+    oracle.execute(f"""{table}; {ROWS}; {COPY_FUNCTIONS};
+        SET enable_mergejoin = off; SET enable_nestloop = off;
+        CREATE TABLE invoices USING heap AS SELECT id, note FROM t;
+        ALTER TABLE invoices ADD FOREIGN KEY (id) REFERENCES t ON UPDATE CASCADE""")
+    for statement in (
+        "UPDATE t SET id = copy_value(id - 1)",
+        "UPDATE t SET id = id - 1, part = (SELECT copy_value(id)) WHERE note > 0",
+        "UPDATE t SET id = id - 1 WHERE copy_value(note) < 200",
+        "UPDATE t SET id = copy_value(id - 1) FROM generate_series(1, 300) n WHERE n = note",
+        """MERGE INTO t USING t s ON s.note = t.note
+            WHEN MATCHED THEN UPDATE SET id = (SELECT t.id - 1)""",
+    ):
+        oracle.execute("BEGIN")
+        oracle.assert_same_result(statement)
+        oracle.assert_same_result("TABLE invoices")
+        oracle.execute("ROLLBACK")
+
+
+def test_chain_whose_function_reads_the_table(oracle):
+    oracle.execute(f"{PLAIN}; {ROWS}; {COPY_FUNCTIONS}")
+    oracle.assert_same_result("UPDATE t SET id = read_value(id - 1) RETURNING *")
+
+
+def test_chain_of_keys_that_a_trigger_sets(oracle):
+    oracle.execute(f"""{PLAIN}; {ROWS};
+        CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN new.id = new.note; RETURN new; END';
+        CREATE TRIGGER set_key BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_key()""")
+    oracle.assert_same_result("UPDATE t SET note = note - 1 RETURNING *")
+
+
+def test_chain_of_deleted_and_inserted_rows(oracle):
+    oracle.execute(f"""{PLAIN}; {ROWS};
+        CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER ignore_row AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION ignore_row()""")
+    oracle.assert_same_result("""WITH d AS (DELETE FROM t RETURNING *)
+        INSERT INTO t SELECT id - 1, part, note FROM d RETURNING *""")
+
+
+def create_mixed_partitions(connection, key, low_options):
+    connection.execute(f"""
+        CREATE TABLE t (id int {key}, part int, note int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (-1000) TO (150) {low_options};
+        CREATE TABLE high PARTITION OF t {"" if key else "(UNIQUE (id))"} DEFAULT;
+        {ROWS};
+        CREATE TABLE copies USING heap AS TABLE t;
+        CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            DELETE FROM copies WHERE id = old.id;
+            INSERT INTO copies SELECT new.* WHERE tg_op <> 'DELETE';
+            RETURN NULL;
+        END $$;
+        CREATE TRIGGER copy_row AFTER INSERT OR UPDATE OR DELETE ON t
+            FOR EACH ROW EXECUTE FUNCTION copy_row()""")
+
+
+@pytest.mark.parametrize(
+    ("key", "low_options"), [("PRIMARY KEY", "USING heap"), ("", "")], ids=["heap", "keyless"]
+)
+def test_row_from_another_partition_takes_a_key(connection, key, low_options):
+    create_mixed_partitions(connection, key, low_options)
+    for statement, sqlstate in (
+        (
+            """MERGE INTO t USING (VALUES (149), (150) ORDER BY 1) s (n) ON id = n
+            WHEN MATCHED THEN UPDATE SET id = n + 1""",
+            "23505",
+        ),
+        ("UPDATE t SET id = id + 1 WHERE id IN (149, 150)", "23505"),
+        ("UPDATE t SET id = id - 1", None),
+    ):
+        outcome = capture_outcome(connection, statement)
+        assert sorted(connection.execute("TABLE copies")) == sorted(connection.execute("TABLE t"))
+        assert outcome.sqlstate == sqlstate

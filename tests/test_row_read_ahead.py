@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.node import send_signal, stop_processes
+from harness.oracle import capture_outcome
 
 COUNTERS = """
     CREATE TABLE counters (id int PRIMARY KEY, total bigint);
@@ -281,6 +282,19 @@ def test_trigger_finds_its_row_by_ctid(oracle):
     assert ("-1", "INSERTUPDATE") in oracle.assert_same_result("TABLE parcels")
 
 
+def test_key_is_evaluated_when_its_scan_starts(oracle):
+    oracle.execute(f"""{COUNTERS}; SET app.id = 1;
+        CREATE FUNCTION select_row() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN PERFORM set_config('app.id', '2', true); RETURN NULL; END $$;
+        CREATE TRIGGER select_row BEFORE UPDATE ON counters EXECUTE FUNCTION select_row()""")
+    condition = "WHERE id = current_setting('app.id')::int"
+    oracle.assert_same_result(f"UPDATE counters SET total = 1 {condition} RETURNING id")
+    oracle.assert_same_result(
+        f"WITH d AS (DELETE FROM counters {condition}) SELECT set_config('app.id', '3', true)"
+    )
+    oracle.assert_same_result("TABLE counters")
+
+
 def test_sorted_scan_is_rescanned(oracle):
     oracle.execute(COUNTERS)
     oracle.assert_same_result("""
@@ -335,22 +349,57 @@ def test_upsert_is_not_overtaken_by_later_updates(start_cluster, action):
     assert commit_count < 40
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a recheck stops at the first own change"
+@pytest.mark.parametrize(
+    "command", ["UPDATE counters SET total = 4 FROM", "DELETE FROM counters USING"]
 )
-def test_recheck_finds_a_change_by_a_function_of_the_statement(connect):
+@pytest.mark.parametrize(
+    ("body", "sqlstate"),
+    [
+        ("UPDATE counters SET total = 3 WHERE id = 1", "27000"),
+        ("DELETE FROM counters WHERE id = 1", None),
+        ("SELECT", None),
+    ],
+    ids=["update", "delete", "none"],
+)
+def test_recheck_finds_a_change_by_a_function_of_the_statement(connect, command, body, sqlstate):
     holder, connection = connect(), connect()
     holder.execute(f"""{COUNTERS};
-        CREATE FUNCTION change_counter() RETURNS void LANGUAGE sql AS
-            'UPDATE counters SET total = 3 WHERE id = 1'""")
+        CREATE FUNCTION change_counter() RETURNS void LANGUAGE sql AS '{body}'""")
     holder.execute("BEGIN; UPDATE counters SET total = 1 WHERE id = 1")
     with ThreadPoolExecutor(1) as executor:
-        update = executor.submit(
-            connection.execute,
-            """WITH changed AS (
+        outcome = executor.submit(
+            capture_outcome,
+            connection,
+            f"""WITH changed AS (
                 UPDATE counters SET total = 2 WHERE id = 1 RETURNING change_counter())
-            UPDATE counters SET total = 4 FROM changed""",
+            {command} changed""",
         )
         wait_until_blocked(connect(), connection)
         holder.execute("COMMIT")
-        assert isinstance(update.exception(), psycopg.errors.TriggeredDataChangeViolation)
+        assert outcome.result().sqlstate == sqlstate
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE counters SET id = id - 1",
+        "UPDATE counters SET id = copy_value(id - 1)",
+        """MERGE INTO counters USING (SELECT id AS n FROM counters ORDER BY id) s ON id = n
+            WHEN MATCHED THEN UPDATE SET id = n + 1""",
+    ],
+    ids=["update", "volatile_update", "ordered_merge"],
+)
+def test_chain_of_keys_locks_in_the_order_of_other_updates(connect, statement):
+    holder, connection, observer = connect(), connect(), connect()
+    holder.execute(f"""{COUNTERS}; {VOLATILE_IDENTITY}; SET mpp.bulk_modification_rows = -1;
+        CREATE TABLE readings (id int REFERENCES counters ON UPDATE CASCADE)""")
+    ids = holder.execute("UPDATE counters SET total = 0 RETURNING id").fetchall()
+    holder.execute("BEGIN")
+    holder.execute("UPDATE counters SET total = 1 WHERE id = %s", ids[40])
+    with ThreadPoolExecutor(1) as executor:
+        update = executor.submit(connection.execute, statement)
+        wait_until_blocked(observer, connection)
+        unlocked_ids = observer.execute("SELECT id FROM counters FOR UPDATE SKIP LOCKED").fetchall()
+        holder.execute("COMMIT")
+        assert update.result().rowcount == 80
+    assert sorted(unlocked_ids) == sorted(ids[41:])

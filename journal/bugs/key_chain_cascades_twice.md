@@ -9,9 +9,13 @@
   them in the order of their keys' dependencies. Cost: it reads its rows twice if it assigns a key.
 - **Same mistake:** The review of SQL found key_taken_before_it_is_freed: the same for the insertions and
   deletions of a MERGE or of WITH queries, and for BEFORE triggers that write heap tables.
-- **Open:** chain_refused_beside_audit_trigger: a statement with a volatile function cannot order its rows, so
-  it may get 23505 even if the trigger is harmless. Generated keys, which had the same problem, are ordered by
-  their inputs, which misses equal keys from different inputs. An unassigned generated key is ignored, because
-  its NULLs made false dependencies (null_generated_key_breaks_order).
+- **Regression:** chain_refused_beside_audit_trigger: a statement whose new keys cannot be predicted got 23505 even
+  if the trigger was harmless. It now locks its rows, and then processes them in the order of their old keys, as a
+  heap that was filled in that order does. Generated keys are ordered by their inputs. An unassigned one is
+  ignored, because its NULLs made false dependencies (null_generated_key_breaks_order).
+- **Temporary files:** The check of the order failed at `temp_file_limit` beyond 16 MB of keys. It now checks
+  and sends the keys in parts of 4 MB.
+- **Open:** If only a trigger sets the key, statements of more than 8,192 rows keep the lock order. The key order
+  took about twice as long for a million rows with random keys, which every table with a BEFORE trigger would pay.
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/test_key_cycles.py`.

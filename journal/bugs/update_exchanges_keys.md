@@ -14,6 +14,7 @@
   its value and of its index's OID, so values near two such OIDs formed cycles. It now has a 128-bit hash of both.
   It also found key_update_needs_temporary_files: a spill that exceeds `temp_file_limit` failed the statement.
   The search for cycles now ends there.
-- **Open:** A chain that exceeds one batch of the session, or the nodes' write buffers, gets 23505 even if it
-  succeeds in a heap's order. Only the rows of tables with triggers are ordered by their keys.
+- **Long chains:** A chain that exceeded one batch of the session, or the nodes' write buffers, got 23505 although
+  it succeeds in a heap's order. The coordinator now orders the rows of every table by their keys, and not only
+  those of tables with triggers. Cost: an UPDATE or MERGE on the coordinator that assigns a key reads its rows twice.
 - **Test:** `tests/test_key_cycles.py`.

@@ -2,12 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/function_ref.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
-#include <roaring/roaring64map.hh>
 
 #include "common/hash.h"
 #include "coordinator/write/table_writer.h"
@@ -69,39 +67,6 @@ void compute_hashes(uint32_t key_id, std::span<const Vector> key_columns,
   }
 }
 
-// Passes each vertex after those to which its edges lead, unless they form a cycle. Returns the
-// index of an edge on a cycle. `edges` is sorted.
-std::optional<size_t> visit_vertices(const std::vector<std::pair<int64_t, int64_t>>& edges,
-                                     absl::FunctionRef<void(int64_t)> visit) {
-  std::optional<size_t> cycle_index;
-  roaring::Roaring64Map visited_vertices;
-  roaring::Roaring64Map path_vertices;
-  // For each vertex of the search's path, the edge that it follows next.
-  std::vector<std::pair<int64_t, size_t>> path;
-  const auto enter_vertex = [&](int64_t vertex) {
-    if (!visited_vertices.addChecked(static_cast<uint64_t>(vertex))) return;
-    path_vertices.add(static_cast<uint64_t>(vertex));
-    path.emplace_back(
-        vertex, std::ranges::lower_bound(edges, std::pair(vertex, INT64_MIN)) - edges.begin());
-  };
-  for (const auto& edge : edges) {
-    for (enter_vertex(edge.first); !path.empty();) {
-      const int64_t vertex = path.back().first;
-      const size_t index = path.back().second++;
-      if (index == edges.size() || edges[index].first != vertex) {
-        path_vertices.remove(static_cast<uint64_t>(vertex));
-        path.pop_back();
-        visit(vertex);
-      } else if (path_vertices.contains(static_cast<uint64_t>(edges[index].second))) {
-        cycle_index = index;
-      } else {
-        enter_vertex(edges[index].second);
-      }
-    }
-  }
-  return cycle_index;
-}
-
 }  // namespace
 
 KeyChanges::KeyChanges() : store_(kMaxStoreBytes) {}
@@ -160,7 +125,7 @@ void KeyChanges::visit_keys(VersionKind kind, Visit visit) const {
   }
 }
 
-std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies(bool has_only_wrong_order) const {
+std::vector<Dependency> KeyChanges::list_dependencies(bool has_only_wrong_order) const {
   std::vector<Dependency> dependencies;
   const size_t pass_count = old_key_count_ / kMaxPassKeyCount + 1;
   for (size_t pass = 0; pass < pass_count && dependencies.size() < kMaxDependencyCount; ++pass) {
@@ -170,7 +135,7 @@ std::vector<KeyChanges::Dependency> KeyChanges::list_dependencies(bool has_only_
     };
     visit_keys(VersionKind::kOld, [&](size_t, const Batch& batch, uint32_t row) {
       if (const Int128 hash = read_hash(batch, row); is_in_pass(hash))
-        old_holders[hash] = read_row_number(batch, row);
+        old_holders.try_emplace(hash, read_row_number(batch, row));
     });
     visit_keys(VersionKind::kNew, [&](size_t, const Batch& batch, uint32_t row) {
       const Int128 hash = read_hash(batch, row);
@@ -206,22 +171,15 @@ void KeyChanges::report_dependency(Dependency dependency) const {
 
 void KeyChanges::refuse_cycle() const {
   if (old_key_count_ < 2) return;
-  const std::vector<Dependency> dependencies = list_dependencies();
-  if (const std::optional<size_t> index = visit_vertices(dependencies, [](int64_t) {}))
-    report_dependency(dependencies[*index]);
+  if (const std::optional<Dependency> dependency =
+          DependencyGraph(list_dependencies()).find_cycle())
+    report_dependency(*dependency);
 }
 
 void KeyChanges::refuse_wrong_order() const {
   if (spill_error_) throw Error(spill_error_->get_info());
   const std::vector<Dependency> dependencies = list_dependencies(true);
   if (!dependencies.empty()) report_dependency(dependencies.front());
-}
-
-RowRanks KeyChanges::rank_rows() const {
-  RowRanks ranks;
-  visit_vertices(list_dependencies(),
-                 [&](int64_t row_number) { ranks.emplace(row_number, std::ssize(ranks) + 1); });
-  return ranks;
 }
 
 }  // namespace mpp

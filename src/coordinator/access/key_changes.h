@@ -5,22 +5,18 @@
 // each row by itself, and reports a duplicate key in every order of the rows. All functions throw
 // Error or PostgresError.
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "common/error.h"
+#include "coordinator/access/dependency_graph.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/executor/batch_store.h"
 
 namespace mpp {
 
 enum class VersionKind : uint8_t { kOld, kNew };
-
-// Positive ranks by row number. The other rows come last.
-using RowRanks = absl::flat_hash_map<int64_t, int64_t>;
 
 class KeyChanges {
  public:
@@ -37,8 +33,11 @@ class KeyChanges {
   [[nodiscard]] bool has_wrong_order() const { return !list_dependencies(true).empty(); }
   // Raises the same error if one does.
   void refuse_wrong_order() const;
-  // Returns an order in which each row follows those whose keys it takes, unless they form a cycle.
-  [[nodiscard]] RowRanks rank_rows() const;
+  // Returns the rows that take a key, each with the row that frees it.
+  [[nodiscard]] std::vector<Dependency> list_dependencies(bool has_only_wrong_order = false) const;
+  // Returns false if versions were dropped, because they could not be spilled.
+  [[nodiscard]] bool is_complete() const { return !spill_error_; }
+  [[nodiscard]] size_t get_byte_count() const { return store_.get_byte_count(); }
 
  private:
   // The values of one key in some versions.
@@ -47,13 +46,10 @@ class KeyChanges {
     uint32_t key_id = 0;
     VersionKind kind = VersionKind::kOld;
   };
-  // A row that takes a key, and the row that frees it.
-  using Dependency = std::pair<int64_t, int64_t>;
 
   // Passes each stored version of that kind: its batch's index, the batch, and its row in that.
   template <typename Visit>
   void visit_keys(VersionKind kind, Visit visit) const;
-  [[nodiscard]] std::vector<Dependency> list_dependencies(bool has_only_wrong_order = false) const;
   void report_dependency(Dependency dependency) const;
 
   // Each batch has a hash of the index and the key, the row number, and the key's columns.

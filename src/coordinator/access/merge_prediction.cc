@@ -62,7 +62,7 @@ std::optional<CmdType> MergePredictor::predict_action(
 
 TupleTableSlot* MergePredictor::predict_version(
     TupleTableSlot* source_row, absl::FunctionRef<void(TupleTableSlot*)> load_target_row) const {
-  if (!are_conditions_repeatable_ || !are_assignments_repeatable_) return nullptr;
+  if (!can_predict_versions()) return nullptr;
   load_target_row(table_->ri_oldTupleSlot);
   return call_postgres([&]() -> TupleTableSlot* {
     const MergeActionState* action = find_action(source_row);

@@ -23,6 +23,9 @@ class MergePredictor {
   // twice. Calls `load_target_row` only if the action depends on a condition.
   std::optional<CmdType> predict_action(
       TupleTableSlot* source_row, absl::FunctionRef<void(TupleTableSlot*)> load_target_row) const;
+  [[nodiscard]] bool can_predict_versions() const {
+    return are_conditions_repeatable_ && are_assignments_repeatable_;
+  }
   // Returns the row's new version, its old one if it is deleted, and null if it stays unchanged or
   // an expression must not be evaluated twice. The result is valid until the next call.
   TupleTableSlot* predict_version(TupleTableSlot* source_row,

@@ -13,6 +13,7 @@
 
 extern "C" {
 #include "executor/executor.h"
+#include "miscadmin.h"
 }
 
 namespace mpp {
@@ -96,40 +97,60 @@ class ReadAhead {
 
   // Sorts the current batch together with the rest of the source.
   void sort_source() {
-    for (int64 sequence = 0; !tuples_.empty(); read_batch()) {
+    int64 row_count = 0;
+    for (; !tuples_.empty(); read_batch()) {
       call_cpp([&] {
         prefetcher_->inspect_unsorted_rows(std::bind_front(&ReadAhead::get_row, this));
         sort_keys_ = prefetcher_->compute_sort_keys();
       });
       for (size_t index = 0; index < tuples_.size(); ++index) {
-        sorter_.add_row(sort_keys_[index], sequence++, tuples_[index]);
+        sorter_.add_row(sort_keys_[index], row_count++, tuples_[index]);
       }
     }
     sorter_.sort_rows();
     sorted_row_slot_ = make_slot(&TTSOpsMinimalTuple);
     is_exhausted_ = false;
-    call_cpp([&] { ranks_ = prefetcher_->rank_rows(); });
-    if (!ranks_.empty()) sort_by_rank();
+    call_cpp([&] { reordering_ = prefetcher_->choose_reordering(row_count); });
+    if (reordering_.key_sorter) sort_by_key(*reordering_.key_sorter);
+    if (reordering_.dependencies || reordering_.restores_source_order) sort_by_rank();
+    reordering_ = {};
+  }
+
+  void sort_by_key(KeySorter& key_sorter) {
+    for (read_batch(); !tuples_.empty(); read_batch()) {
+      call_cpp([&] {
+        prefetcher_->finish_batch(std::bind_front(&ReadAhead::get_row, this));
+        prefetcher_->lock_batch();
+      });
+      for (size_t index = 0; index < tuples_.size(); ++index) {
+        call_cpp([&] { prefetcher_->prepare_row(index); });
+        key_sorter.add_source_row(store_row(index), row_numbers_[index], tuples_[index]);
+      }
+    }
+    sorter_ = key_sorter.finish_sort();
+    is_exhausted_ = false;
   }
 
   void sort_by_rank() {
+    std::optional<DependencyGraph>& graph = reordering_.dependencies;
     RowSorter ranked_rows(source_->state);
-    for (int64 position = 0;
-         const std::optional<int64_t> sequence = sorter_.fetch_row(sorted_row_slot_); ++position) {
-      const auto rank = ranks_.find(*sequence);
+    while (const std::optional<int64_t> row_number = sorter_.fetch_row(sorted_row_slot_)) {
+      CHECK_FOR_INTERRUPTS();
+      const int64_t rank = graph ? call_cpp([&] { return graph->rank_row(*row_number); }) : 0;
       MinimalTuple row = ExecCopySlotMinimalTuple(sorted_row_slot_);
-      ranked_rows.add_row({.value = rank != ranks_.end() ? rank->second : INT64_MAX}, position,
-                          row);
+      ranked_rows.add_row({.value = rank}, *row_number, row);
       pfree(row);
     }
     ranked_rows.sort_rows();
     sorter_ = ranked_rows;
-    ranks_ = {};
   }
 
   TupleTableSlot* read_row() {
     if (sorted_row_slot_ == nullptr) return read_source_(source_);
-    return sorter_.fetch_row(sorted_row_slot_) ? sorted_row_slot_ : nullptr;
+    const std::optional<int64_t> row_number = sorter_.fetch_row(sorted_row_slot_);
+    if (!row_number) return nullptr;
+    call_cpp([&] { row_numbers_.push_back(*row_number); });
+    return sorted_row_slot_;
   }
 
   TupleTableSlot* store_row(size_t row_index) {
@@ -155,6 +176,7 @@ class ReadAhead {
     ExecClearTuple(output_slot_);
     MemoryContextReset(batch_context_);
     tuples_.clear();
+    row_numbers_.clear();
     next_index_ = 0;
     call_cpp([&] { prefetcher_->start_batch(); });
     const size_t max_row_count = std::min(kMaxBatchRowCount, prefetcher_->get_max_batch_size());
@@ -186,10 +208,12 @@ class ReadAhead {
   TupleTableSlot* sorted_row_slot_ = nullptr;
   // Members, because an error in sort_source() skips the destructors of its variables.
   std::vector<RowSortKey> sort_keys_;
-  absl::flat_hash_map<int64_t, int64_t> ranks_;
+  Reordering reordering_;
   bool is_started_ = false;
   bool is_exhausted_ = false;
   std::vector<MinimalTuple> tuples_;
+  // Once the source is sorted: the index of each of `tuples_` in it.
+  std::vector<int64_t> row_numbers_;
   size_t next_index_ = 0;
 };
 

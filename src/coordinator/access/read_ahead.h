@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <vector>
 
-#include "coordinator/access/row_sorter.h"
+#include "coordinator/access/dependency_graph.h"
+#include "coordinator/access/key_sorter.h"
 #include "postgres/server.h"
 
 extern "C" {
@@ -14,6 +14,17 @@ extern "C" {
 }
 
 namespace mpp {
+
+// How the sorted rows of a modification are rearranged, so that they free keys before they take
+// them.
+struct Reordering {
+  // If set, all rows are first locked, and then sorted by it.
+  std::optional<KeySorter> key_sorter;
+  // Applied last. The row numbers are indexes in the source.
+  std::optional<DependencyGraph> dependencies;
+  // Excludes the other two.
+  bool restores_source_order = false;
+};
 
 // Receives a batch of rows before PostgreSQL processes them, and sends in one round trip the
 // requests that PostgreSQL would cause one by one. All methods throw Error or PostgresError.
@@ -34,9 +45,10 @@ class Prefetcher {
   virtual std::vector<RowSortKey> compute_sort_keys() = 0;
   // Precedes compute_sort_keys(). `get_row` is as for finish_batch().
   virtual void inspect_unsorted_rows(absl::FunctionRef<TupleTableSlot*(size_t)> /*get_row*/) {}
-  // Called after the last of those batches. Returns nothing, or positive ranks that take precedence
-  // over the keys, by the rows' indexes in the source. The other rows come last.
-  virtual absl::flat_hash_map<int64_t, int64_t> rank_rows() { return {}; }
+  // Called after the last of those batches.
+  virtual Reordering choose_reordering(int64_t /*row_count*/) { return {}; }
+  // Follows finish_batch() for the rows that go to the key sorter. Waits for their locks.
+  virtual void lock_batch() {}
   // Ends a batch whose rows PostgreSQL receives next. `get_row` returns a row of the batch, which
   // is valid until its next call.
   virtual void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) = 0;

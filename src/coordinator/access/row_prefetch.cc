@@ -33,6 +33,9 @@ namespace {
 
 constexpr size_t kMinWindowRowCount = 16;
 constexpr size_t kMaxWindowRowCount = 8192;
+// Few BEFORE triggers change a key, and the key order reads a large statement's rows at random. So
+// only this many rows are sorted for the sake of a trigger.
+constexpr int64_t kMaxTriggerSortRowCount = 8192;
 
 struct TargetTable {
   // Has the strongest mode that a row can need.
@@ -59,10 +62,15 @@ struct LockPlan {
   bool is_existence_test = false;
   // The number of further rows that the query is certain to consume, if they exist.
   size_t consumed_row_count = SIZE_MAX;
-  // Set for an UPDATE or MERGE that needs it, until its rows are sorted.
+  // Set if the rows may take each other's keys, until they are sorted.
+  std::optional<KeySorter> key_sorter;
+  // Likewise, and only if the new keys can be predicted.
   std::unique_ptr<UpdateOrder> update_order;
-  // The rows are sorted only if `update_order` requires it.
+  bool has_before_update_trigger = false;
+  // The rows leave the order of their source only if `update_order` requires it.
   bool keeps_source_order = false;
+  // If set, is called before the first row is read.
+  std::function<void(LockPlan&)> complete_plan;
 };
 
 class RowLockPrefetcher : public Prefetcher {
@@ -71,6 +79,7 @@ class RowLockPrefetcher : public Prefetcher {
 
   // Finds, locks and fetches the row in one round trip, instead of two with a scan.
   bool find_only_row() override {
+    if (plan_.complete_plan) plan_.complete_plan(plan_);
     if (!plan_.key_condition) return false;
     const LockTarget& target = plan_.targets.begin()->second.lock;
     get_write_buffers().flush_new_keys(*describe_table(target.relation));
@@ -105,6 +114,7 @@ class RowLockPrefetcher : public Prefetcher {
     for (size_t index = 0; index < rows_.size(); ++index) {
       const PendingRow& row = rows_[index];
       TupleTableSlot* values = row.table != nullptr ? get_row(index) : nullptr;
+      has_local_rows_ |= row.is_local;
       if (values != nullptr && plan_.is_merge) {
         values = row.table->predictor->predict_version(
             values, std::bind_front(&RowLockPrefetcher::load_target_row, this, index));
@@ -117,7 +127,6 @@ class RowLockPrefetcher : public Prefetcher {
 
   // Rows without a target come last, so that a MERGE frees keys before it inserts them.
   std::vector<RowSortKey> compute_sort_keys() override {
-    if (plan_.keeps_source_order) return std::vector<RowSortKey>(rows_.size());
     struct TableRows {
       std::vector<size_t> indexes;
       std::vector<int64_t> locators;
@@ -140,10 +149,34 @@ class RowLockPrefetcher : public Prefetcher {
     return keys;
   }
 
-  RowRanks rank_rows() override {
+  Reordering choose_reordering(int64_t row_count) override {
+    if (!plan_.key_sorter) return {};
     const std::unique_ptr<UpdateOrder> order = std::move(plan_.update_order);
-    if (!order || (plan_.keeps_source_order && !order->has_wrong_order())) return {};
-    return order->lock_and_rank_rows();
+    if (plan_.keeps_source_order && !order->get_changes().has_wrong_order())
+      return {.restores_source_order = true};
+    Reordering reordering;
+    if (order) {
+      std::vector<Dependency> dependencies = order->get_changes().list_dependencies();
+      if (!dependencies.empty()) reordering.dependencies.emplace(std::move(dependencies));
+    }
+    const bool has_unknown_keys =
+        (plan_.key_sorter->is_key_assigned() &&
+         (!order || !order->is_complete() || has_local_rows_)) ||
+        (plan_.has_before_update_trigger && row_count <= kMaxTriggerSortRowCount);
+    if (reordering.dependencies || has_unknown_keys)
+      reordering.key_sorter = std::move(plan_.key_sorter);
+    return reordering;
+  }
+
+  void lock_batch() override {
+    std::vector<int64_t> locators;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      const PendingRow& row = rows_[index];
+      if (row.target != nullptr) locators.push_back(row.locator);
+      if (!locators.empty() && (index + 1 == rows_.size() || rows_[index + 1].table != row.table))
+        lock_rows_in_order(row.table->lock, std::exchange(locators, {}));
+    }
+    are_rows_locked_ = true;
   }
 
   void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) override {
@@ -156,7 +189,8 @@ class RowLockPrefetcher : public Prefetcher {
   void prepare_row(size_t row_index) override {
     const PendingRow& row = rows_[row_index];
     if (row.table == nullptr) return;
-    if (!plan_.locks_ahead) return read_missing_rows(row_index);
+    if (!plan_.locks_ahead || (are_rows_locked_ && has_cached_lock(row)))
+      return read_missing_rows(row_index);
     if (row.target != nullptr && row_index >= prefetched_count_) {
       lock_window(row_index);
     } else if (row.target != nullptr && find_cached_row(row) == nullptr) {
@@ -174,6 +208,8 @@ class RowLockPrefetcher : public Prefetcher {
     // A member of `table`. Null if the row needs no lock.
     const LockTarget* target = nullptr;
     int64_t locator = 0;
+    // The row has a version in a table of the coordinator.
+    bool is_local = false;
   };
 
   PendingRow locate_row(TupleTableSlot* slot) const {
@@ -182,7 +218,7 @@ class RowLockPrefetcher : public Prefetcher {
         plan_.table_oid_column == InvalidAttrNumber
             ? plan_.targets.begin()
             : plan_.targets.find(DatumGetObjectId(slot->tts_values[plan_.table_oid_column - 1]));
-    if (target == plan_.targets.end()) return {};
+    if (target == plan_.targets.end()) return {.is_local = true};
     return {&target->second, &target->second.lock,
             get_write_buffers().resolve_item_pointer(
                 *describe_table(target->second.lock.relation),
@@ -191,6 +227,11 @@ class RowLockPrefetcher : public Prefetcher {
 
   static const CachedRow* find_cached_row(const PendingRow& row) {
     return get_row_cache(row.table->lock.relation).find_row(row.locator);
+  }
+
+  static bool has_cached_lock(const PendingRow& row) {
+    const CachedRow* cached = find_cached_row(row);
+    return cached != nullptr && cached->held_mode >= row.table->lock.request.mode;
   }
 
   // If the values of the row are not cached, reads them with those of the table's later rows. The
@@ -257,6 +298,8 @@ class RowLockPrefetcher : public Prefetcher {
   std::vector<PendingRow> rows_;
   size_t prefetched_count_ = 0;
   size_t window_row_count_ = kMaxWindowRowCount;
+  bool has_local_rows_ = false;
+  bool are_rows_locked_ = false;
 };
 
 RowRequest make_request(const EState* estate, RowLockMode mode, bool stops_at_conflict) {
@@ -296,7 +339,7 @@ TargetTable make_target_table(ModifyTableState* node, ResultRelInfo* table) {
 }
 
 void find_key_condition(PlanState* source, LockPlan& plan) {
-  if (plan.targets.size() != 1 || plan.is_merge || source->ps_ProjInfo == nullptr) return;
+  if (plan.targets.size() != 1 || source->ps_ProjInfo == nullptr) return;
   plan.key_condition = evaluate_key_condition(source, plan.targets.begin()->second.lock.relation);
   if (plan.key_condition) plan.scan_slot = reinterpret_cast<ScanState*>(source)->ss_ScanTupleSlot;
 }
@@ -309,40 +352,63 @@ bool has_only_constants(const List* targets) {
   return true;
 }
 
-// Returns null if the order of the locks will do.
+// Returns null if the new keys cannot be computed ahead.
 std::unique_ptr<UpdateOrder> make_update_order(ModifyTableState* node, const LockPlan& plan) {
-  const std::span tables(node->resultRelInfo, node->mt_nrels);
-  if (std::ranges::none_of(tables, has_ordered_key_triggers, &ResultRelInfo::ri_RelationDesc))
-    return nullptr;
+  if (node->operation == CMD_DELETE || !plan.locks_ahead) return nullptr;
   auto order = std::make_unique<UpdateOrder>();
   for (int index = 0; index < node->mt_nrels; ++index) {
-    const auto target = plan.targets.find(tables[index].ri_RelationDesc->rd_id);
+    ResultRelInfo* table = &node->resultRelInfo[index];
+    const auto target = plan.targets.find(table->ri_RelationDesc->rd_id);
     if (target == plan.targets.end()) continue;
+    if (plan.is_merge && !target->second.predictor->can_predict_versions()) return nullptr;
     order->add_table(
-        target->second.lock,
-        call_postgres([&] { return ExecGetUpdatedCols(&tables[index], node->ps.state); }),
+        table->ri_RelationDesc,
+        call_postgres([&] { return ExecGetUpdatedCols(table, node->ps.state); }),
         plan.is_merge ? NIL : static_cast<List*>(list_nth(node->mt_updateColnosLists, index)));
   }
-  return order->is_needed() ? std::move(order) : nullptr;
+  return order;
+}
+
+void plan_key_order(ModifyTableState* node, LockPlan& plan) {
+  // Such a MERGE fails only where it would in PostgreSQL, unless triggers make the check strict.
+  if (plan.keeps_source_order &&
+      std::ranges::none_of(std::span(node->resultRelInfo, node->mt_nrels), has_ordered_key_triggers,
+                           &ResultRelInfo::ri_RelationDesc)) {
+    return;
+  }
+  plan.key_sorter = KeySorter::try_make(node);
+  if (plan.key_sorter && plan.key_sorter->is_key_assigned()) {
+    plan.update_order = make_update_order(node, plan);
+  } else if (!plan.locks_ahead || (node->mt_merge_subcommands & MERGE_DELETE) != 0) {
+    // A trigger alone justifies neither earlier locks, nor those of a deletion for updated rows.
+    plan.key_sorter.reset();
+  }
 }
 
 void prefetch_for_modification(ModifyTableState* node, PlanState* source) {
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
                 .is_merge = node->operation == CMD_MERGE,
-                .locks_ahead = source == outerPlanState(node),
-                .is_update = node->operation == CMD_UPDATE};
+                .locks_ahead = source == outerPlanState(node)};
   for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
     if (!is_distributed_table(table.ri_RelationDesc)) continue;
     plan.ctid_column = table.ri_RowIdAttNo;
-    plan.is_update &= table.ri_TrigDesc == nullptr || !table.ri_TrigDesc->trig_update_before_row;
+    plan.has_before_update_trigger |=
+        table.ri_TrigDesc != nullptr && table.ri_TrigDesc->trig_update_before_row;
     plan.targets[RelationGetRelid(table.ri_RelationDesc)] = make_target_table(node, &table);
   }
   if (plan.targets.empty()) return;
-  if (node->operation != CMD_DELETE && plan.locks_ahead)
-    plan.update_order = make_update_order(node, plan);
-  find_key_condition(source, plan);
+  plan.is_update = node->operation == CMD_UPDATE && !plan.has_before_update_trigger;
   // The source of a MERGE may have an order on which the application relies.
   plan.keeps_source_order = plan.is_merge && choose_row_order(source) == RowOrder::kSource;
+  if (plan.is_merge) {
+    plan_key_order(node, plan);
+  } else {
+    // A statement trigger, or an earlier part of the statement, may change the value of the key.
+    plan.complete_plan = [node, source](LockPlan& started_plan) {
+      find_key_condition(source, started_plan);
+      if (!started_plan.key_condition) plan_key_order(node, started_plan);
+    };
+  }
   const RowOrder order =
       plan.keeps_source_order && !plan.update_order ? RowOrder::kSource : RowOrder::kSorted;
   install_read_ahead(source, std::make_unique<RowLockPrefetcher>(std::move(plan)), order);
@@ -488,12 +554,17 @@ std::vector<ColumnNumber> list_arbiter_columns(const ModifyTableState& node) {
 
 void prepare_statement(const QueryDesc& query, bool is_run_to_completion) {
   PlanState* root = query.planstate;
-  if (query.operation == CMD_MERGE || query.plannedstmt->hasModifyingCTE)
+  if (query.operation == CMD_UPDATE || query.operation == CMD_MERGE ||
+      query.plannedstmt->hasModifyingCTE) {
     expect_insertions(query.estate->es_output_cid);
+  }
   const auto prepare = [&](PlanState* node, bool is_complete) {
-    if (prepare_modification(castNode(ModifyTableState, node), root, is_complete))
-      install_scan_order(outerPlanState(node),
-                         list_arbiter_columns(*castNode(ModifyTableState, node)));
+    auto* modification = castNode(ModifyTableState, node);
+    if (!prepare_modification(modification, root, is_complete)) return;
+    install_scan_order(outerPlanState(node), list_arbiter_columns(*modification));
+    install_key_order(modification, [&](ResultRelInfo* table) {
+      return make_target_table(modification, table).lock;
+    });
   };
   if (IsA(root, ModifyTableState)) prepare(root, is_run_to_completion);
   foreach_ptr(PlanState, node, query.estate->es_auxmodifytables) prepare(node, true);

@@ -1,9 +1,9 @@
 #include "coordinator/access/row_sorter.h"
 
 #include <algorithm>
+#include <numeric>
 
 extern "C" {
-#include "catalog/pg_operator_d.h"
 #include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "utils/typcache.h"
@@ -12,31 +12,47 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The columns of a sorted tuple. The last one contains the row as a MinimalTuple.
-enum SortColumn { kRelationColumn, kValueColumn, kNumberColumn, kRowColumn, kSortColumnCount };
+// The columns of a sorted tuple, which the key columns follow. kRowColumn contains the row as a
+// MinimalTuple.
+enum SortColumn { kRelationColumn, kValueColumn, kNumberColumn, kRowColumn, kFirstKeyColumn };
 
 }  // namespace
 
 void RowSorter::start_sort() {
   MemoryContext previous_context = MemoryContextSwitchTo(executor_->es_query_cxt);
+  const int column_count = kFirstKeyColumn + (key_columns_ != nullptr ? key_columns_->natts : 0);
   if (input_slot_ == nullptr) {
-    TupleDesc descriptor = CreateTemplateTupleDesc(kSortColumnCount);
-    for (int column = 0; column < kSortColumnCount; ++column) {
-      TupleDescInitEntry(descriptor, static_cast<AttrNumber>(column + 1), nullptr,
-                         column == kRowColumn ? BYTEAOID : INT8OID, -1, 0);
+    TupleDesc descriptor = CreateTemplateTupleDesc(column_count);
+    for (int column = 0; column < column_count; ++column) {
+      const auto number = static_cast<AttrNumber>(column + 1);
+      if (column < kFirstKeyColumn) {
+        TupleDescInitEntry(descriptor, number, nullptr, column == kRowColumn ? BYTEAOID : INT8OID,
+                           -1, 0);
+      } else {
+        TupleDescCopyEntry(descriptor, number, key_columns_,
+                           static_cast<AttrNumber>(number - kFirstKeyColumn));
+      }
     }
     input_slot_ = ExecInitExtraTupleSlot(executor_, descriptor, &TTSOpsVirtual);
     output_slot_ = ExecInitExtraTupleSlot(executor_, descriptor, &TTSOpsMinimalTuple);
-    std::fill_n(input_slot_->tts_isnull, kSortColumnCount, false);
+    std::fill_n(input_slot_->tts_isnull, column_count, false);
   }
-  AttrNumber columns[] = {kRelationColumn + 1, kValueColumn + 1, kNumberColumn + 1, kRowColumn + 1};
-  Oid operators[] = {Int8LessOperator, Int8LessOperator, Int8LessOperator,
-                     lookup_type_cache(BYTEAOID, TYPECACHE_LT_OPR)->lt_opr};
-  Oid collations[kSortColumnCount] = {};
-  bool are_nulls_first[kSortColumnCount] = {};
-  sort_ = tuplesort_begin_heap(input_slot_->tts_tupleDescriptor, kSortColumnCount, columns,
-                               operators, collations, are_nulls_first, maintenance_work_mem,
-                               nullptr, TUPLESORT_NONE);
+  TupleDesc descriptor = input_slot_->tts_tupleDescriptor;
+  constexpr int kMaxColumnCount = kFirstKeyColumn + INDEX_MAX_KEYS;
+  AttrNumber columns[kMaxColumnCount] = {};
+  std::iota(columns, columns + column_count, 1);
+  // The key columns take precedence over the number.
+  std::rotate(columns + kNumberColumn, columns + kFirstKeyColumn, columns + column_count);
+  Oid operators[kMaxColumnCount] = {};
+  Oid collations[kMaxColumnCount] = {};
+  bool are_nulls_first[kMaxColumnCount] = {};
+  for (int index = 0; index < column_count; ++index) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(descriptor, columns[index] - 1);
+    operators[index] = lookup_type_cache(attribute.atttypid, TYPECACHE_LT_OPR)->lt_opr;
+    collations[index] = attribute.attcollation;
+  }
+  sort_ = tuplesort_begin_heap(descriptor, column_count, columns, operators, collations,
+                               are_nulls_first, maintenance_work_mem, nullptr, TUPLESORT_NONE);
   MemoryContextSwitchTo(previous_context);
 }
 
@@ -50,6 +66,10 @@ void RowSorter::add_row(RowSortKey key, int64_t number, MinimalTuple row) {
   input_slot_->tts_values[kValueColumn] = Int64GetDatum(key.value);
   input_slot_->tts_values[kNumberColumn] = Int64GetDatum(number);
   input_slot_->tts_values[kRowColumn] = PointerGetDatum(bytes);
+  for (size_t index = 0; index < key.column_values.size(); ++index) {
+    input_slot_->tts_values[kFirstKeyColumn + index] = key.column_values[index].value;
+    input_slot_->tts_isnull[kFirstKeyColumn + index] = key.column_values[index].isnull;
+  }
   tuplesort_puttupleslot(sort_, ExecStoreVirtualTuple(input_slot_));
   pfree(bytes);
 }

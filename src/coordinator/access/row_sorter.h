@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -11,13 +13,17 @@ namespace mpp {
 struct RowSortKey {
   Oid relation_oid = InvalidOid;
   int64_t value = 0;
+  // One for each of the sorter's `key_columns`.
+  std::span<const NullableDatum> column_values;
 };
 
 // Sorts rows by a key, then by a number, and then by their bytes. Spills beyond
 // maintenance_work_mem. C-style code, whose memory belongs to the executor.
 class RowSorter {
  public:
-  explicit RowSorter(EState* executor) : executor_(executor) {}
+  // The types of `key_columns` have a default order.
+  explicit RowSorter(EState* executor, TupleDesc key_columns = nullptr)
+      : executor_(executor), key_columns_(key_columns) {}
 
   void add_row(RowSortKey key, int64_t number, MinimalTuple row);
   // Precondition: there is at least one row.
@@ -31,6 +37,7 @@ class RowSorter {
   void start_sort();
 
   EState* executor_;
+  TupleDesc key_columns_;
   Tuplesortstate* sort_ = nullptr;
   TupleTableSlot* input_slot_ = nullptr;
   TupleTableSlot* output_slot_ = nullptr;

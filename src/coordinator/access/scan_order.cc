@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "coordinator/access/key_sorter.h"
 #include "coordinator/access/plan_effects.h"
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/access/row_sorter.h"
@@ -13,10 +14,12 @@
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/source_order.h"
 #include "coordinator/write/lock_order.h"
+#include "coordinator/write/transaction_writes.h"
 
 extern "C" {
 #include "common/hashfn.h"
 #include "executor/executor.h"
+#include "optimizer/clauses.h"
 #include "utils/datum.h"
 }
 
@@ -26,6 +29,13 @@ namespace {
 constexpr size_t kMaxBatchRowCount = 8192;
 constexpr size_t kMaxBatchBytes = size_t{8} << 20;
 constexpr int64_t kNoLocator = -1;
+
+struct KeyOrder {
+  KeySorter sorter;
+  ResultRelInfo* table = nullptr;
+  // Set if the scan's filter has no effect, and the statement locks each row that passes it.
+  std::optional<LockTarget> lock;
+};
 
 class SortedScan;
 
@@ -44,6 +54,9 @@ class SortedScan {
   SortedScan(const SortedScan&) = delete;
   ~SortedScan() { instances.erase(&scan_->ps); }
 
+  // Applies only to the first run of the scan.
+  void set_key_order(KeyOrder order) { key_order_ = std::move(order); }
+
   TupleTableSlot* emit_row() {
     if (!is_sorted_) sort_rows();
     return ExecScan(
@@ -59,7 +72,9 @@ class SortedScan {
   }
 
   void sort_rows() {
-    ExprState* filter = std::exchange(scan_->ps.qual, nullptr);
+    // The rows to lock are filtered here, and only once.
+    const bool filters_ahead = key_order_ && key_order_->lock;
+    ExprState* filter = filters_ahead ? nullptr : std::exchange(scan_->ps.qual, nullptr);
     ProjectionInfo* projection = std::exchange(scan_->ps.ps_ProjInfo, nullptr);
     size_t row_count = 0;
     size_t byte_count = 0;
@@ -83,11 +98,47 @@ class SortedScan {
     }
     add_batch(row_count > 1);
     if (row_count > 0) sorter_.sort_rows();
+    if (row_count > 1 && key_order_) sort_by_key(*key_order_);
+    key_order_.reset();
     scan_->ps.qual = filter;
     scan_->ps.ps_ProjInfo = projection;
     is_sorted_ = true;
     // PostgreSQL calls this before a rescan, and when the executor ends.
     RegisterExprContextCallback(scan_->ps.ps_ExprContext, reset_scan, PointerGetDatum(this));
+  }
+
+  void sort_by_key(KeyOrder& order) {
+    TupleTableSlot* slot = scan_->ss_ScanTupleSlot;
+    size_t byte_count = 0;
+    while (const std::optional<int64_t> locator = sorter_.fetch_row(slot)) {
+      MinimalTuple row = ExecCopySlotMinimalTuple(slot);
+      call_cpp([&] {
+        rows_.push_back(row);
+        locators_.push_back(*locator);
+      });
+      byte_count += row->t_len;
+      if (rows_.size() == kMaxBatchRowCount || byte_count >= kMaxBatchBytes) {
+        add_batch_by_key(order);
+        byte_count = 0;
+      }
+    }
+    add_batch_by_key(order);
+    sorter_ = order.sorter.finish_sort();
+  }
+
+  void add_batch_by_key(KeyOrder& order) {
+    call_cpp([&] {
+      if (order.lock && !locators_.empty()) return lock_rows_in_order(*order.lock, locators_);
+      get_row_cache(scan_->ss_currentRelation).request_rows(locators_, {});
+    });
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      order.sorter.add_row(order.table,
+                           call_cpp([&] { return make_item_pointer(locators_[index]); }),
+                           locators_[index], rows_[index]);
+      pfree(rows_[index]);
+    }
+    rows_.clear();
+    locators_.clear();
   }
 
   static int64_t get_locator(const TupleTableSlot* slot) {
@@ -135,6 +186,7 @@ class SortedScan {
   std::vector<ColumnNumber> key_columns_;
   ExecProcNodeMtd read_scan_;
   RowSorter sorter_;
+  std::optional<KeyOrder> key_order_;
   bool is_sorted_ = false;
   // The current batch. Members, because an error skips the destructors of variables.
   std::vector<MinimalTuple> rows_;
@@ -184,7 +236,40 @@ void sort_partitions(AppendState* append) {
                     [](PlanState* node) { return as<ScanState>(node)->ss_currentRelation->rd_id; });
 }
 
+bool has_filter_effect(PlanState* scan) {
+  auto* filter = as<Node>(scan->plan->qual);
+  return filter != nullptr && (find_strongest_effect(filter) != Effect::kNone ||
+                               (call_postgres([&] { return contain_subplans(filter); }) &&
+                                find_source_effect(scan) != Effect::kNone));
+}
+
+// Passes the sorted scans at or below `node`, and whether all their rows are among those of the
+// first `node`.
+void visit_sorted_scans(PlanState* node, bool keeps_all_rows,
+                        absl::FunctionRef<void(PlanState*, bool)> visit) {
+  if (instances.contains(node)) return visit(node, keeps_all_rows);
+  keeps_all_rows &= (IsA(node, AppendState) || IsA(node, ResultState)) && node->qual == nullptr;
+  for (PlanState* child : list_children(node)) visit_sorted_scans(child, keeps_all_rows, visit);
+}
+
 }  // namespace
+
+void install_key_order(ModifyTableState* node,
+                       absl::FunctionRef<LockTarget(ResultRelInfo*)> make_lock_target) {
+  const std::optional<KeySorter> sorter = KeySorter::try_make(node);
+  if (!sorter || !sorter->is_key_assigned()) return;
+  const std::span tables(node->resultRelInfo, node->mt_nrels);
+  visit_sorted_scans(outerPlanState(node), node->operation != CMD_MERGE,
+                     [&](PlanState* scan, bool keeps_all_rows) {
+                       const auto table = std::ranges::find(tables, as<Scan>(scan->plan)->scanrelid,
+                                                            &ResultRelInfo::ri_RangeTableIndex);
+                       if (table == tables.end()) return;
+                       KeyOrder order{*sorter, &*table};
+                       if (keeps_all_rows && !has_filter_effect(scan))
+                         order.lock = make_lock_target(&*table);
+                       instances[scan]->set_key_order(std::move(order));
+                     });
+}
 
 void install_scan_order(PlanState* source, const std::vector<ColumnNumber>& key_columns) {
   // A sort has its own order, and a limit would not spare the scans any row.

@@ -2,61 +2,43 @@
 
 #include <algorithm>
 
-#include "coordinator/access/updated_keys.h"
+#include "coordinator/access/key_sorter.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/sysattr.h"
 #include "catalog/partition.h"
-#include "optimizer/optimizer.h"
-#include "rewrite/rewriteHandler.h"
 }
 
 namespace mpp {
-namespace {
 
-// The source has no generated values, but rows with equal inputs have equal ones.
-std::vector<ColumnNumber> replace_generated_columns(Relation table,
-                                                    const std::vector<ColumnNumber>& columns) {
-  std::vector<ColumnNumber> inputs;
-  for (const ColumnNumber number : columns) {
-    if (TupleDescAttr(table->rd_att, number - 1)->attgenerated == '\0') {
-      inputs.push_back(number);
-      continue;
-    }
-    List* variables =
-        call_postgres([&] { return pull_var_clause(build_column_default(table, number), 0); });
-    foreach_node(Var, variable, variables) {
-      if (variable->varattno > 0) inputs.push_back(variable->varattno);
-    }
-  }
-  return inputs;
-}
-
-}  // namespace
-
-void UpdateOrder::add_table(const LockTarget& target, const Bitmapset* assigned_columns,
+void UpdateOrder::add_table(Relation relation, const Bitmapset* assigned_columns,
                             const List* slot_columns) {
-  auto descriptor = std::make_shared<TableDescriptor>(*describe_table(target.relation));
-  Table& table = tables_[target.relation->rd_id] = {target, descriptor};
+  auto descriptor = std::make_shared<TableDescriptor>(*describe_table(relation));
+  Table& table = tables_[relation->rd_id] = {relation, descriptor};
   const auto is_assigned = [&](ColumnNumber number) {
     return bms_is_member(number - FirstLowInvalidHeapAttributeNumber, assigned_columns);
   };
-  std::vector<UniqueKey>& keys = descriptor->schema.unique_keys;
-  for (UniqueKey& key : keys) key.columns = replace_generated_columns(target.relation, key.columns);
-  // Rows may share the inputs of a generated key that is NULL, which would be false dependencies.
-  std::erase_if(
-      keys, [&](const UniqueKey& key) { return std::ranges::none_of(key.columns, is_assigned); });
-  for (UniqueKey& key : keys) {
+  for (const UniqueKey& declared_key : std::exchange(descriptor->schema.unique_keys, {})) {
+    // The source has no generated values, but rows with equal inputs have equal ones.
+    UniqueKey key = declared_key;
+    key.columns.clear();
+    for (const ColumnNumber number : declared_key.columns)
+      std::ranges::copy(list_input_columns(relation, number), std::back_inserter(key.columns));
+    // Rows may share the inputs of a generated key that is NULL, which would be false dependencies.
+    if (std::ranges::none_of(key.columns, is_assigned)) continue;
     for (const ColumnNumber number : key.columns) table.source_indexes[number] = -1;
     // A row that moves takes its key in another partition.
-    if (const List* ancestors = call_postgres([&] { return get_partition_ancestors(key.key_id); }))
-      key.key_id = llast_oid(ancestors);
+    const List* ancestors = call_postgres([&] { return get_partition_ancestors(key.key_id); });
+    if (ancestors != NIL) key.key_id = llast_oid(ancestors);
+    has_plain_keys_ &= key.columns == declared_key.columns &&
+                       (ancestors != NIL || !relation->rd_rel->relispartition);
+    descriptor->schema.unique_keys.push_back(std::move(key));
   }
+  has_plain_keys_ &= !table.source_indexes.empty();
   for (auto& [number, index] : table.source_indexes) {
     if (!is_assigned(number)) continue;
-    is_needed_ |= has_ordered_key_triggers(target.relation);
     if (slot_columns == NIL) index = number - 1;
     foreach_int(slot_column, slot_columns) {
       if (slot_column == number) index = foreach_current_index(slot_column);
@@ -82,7 +64,7 @@ void UpdateOrder::add_row(Relation relation, int64_t locator, TupleTableSlot* sl
 
 void UpdateOrder::add_keys(Table& table) {
   const TableDescriptor& descriptor = *table.descriptor;
-  const auto locators = std::span(table.locators).last(table.row_numbers.size());
+  const std::span<const int64_t> locators = table.locators;
   std::vector<ColumnNumber> numbers;
   std::vector<TypeId> type_ids;
   for (const auto& [number, index] : table.source_indexes) {
@@ -90,7 +72,7 @@ void UpdateOrder::add_keys(Table& table) {
     type_ids.push_back(descriptor.schema.columns[descriptor.get_column_index(number)].type.id);
   }
   BatchBuilder builder(type_ids);
-  RowCache& cache = get_row_cache(table.target.relation);
+  RowCache& cache = get_row_cache(table.relation);
   cache.request_rows(locators, {});
   for (const int64_t locator : locators) {
     const CachedRow row = cache.load_row(locator);
@@ -115,17 +97,9 @@ void UpdateOrder::add_keys(Table& table) {
 void UpdateOrder::finish_batch() {
   for (auto& [relation_oid, table] : tables_) {
     if (!table.row_numbers.empty() && !table.source_indexes.empty()) add_keys(table);
+    table.locators.clear();
     table.row_numbers.clear();
   }
-}
-
-RowRanks UpdateOrder::lock_and_rank_rows() {
-  RowRanks ranks = changes_.rank_rows();
-  if (ranks.empty()) return ranks;
-  for (const auto& [relation_oid, table] : tables_) {
-    if (!table.locators.empty()) lock_rows_in_order(table.target, table.locators);
-  }
-  return ranks;
 }
 
 }  // namespace mpp

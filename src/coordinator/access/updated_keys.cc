@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kMaxBatchRowCount = 1024;
 constexpr size_t kMaxBatchBytes = size_t{256} << 10;
+// The order of more keys is checked in parts, so that they need no temporary file.
+constexpr size_t kMaxOrderedKeyBytes = size_t{4} << 20;
 
 std::vector<ColumnSchema> list_key_columns(const TableDescriptor& table) {
   std::vector<ColumnSchema> columns = table.schema.columns;
@@ -47,6 +49,29 @@ struct VersionBatch {
 };
 
 struct Command {
+  void check_keys() {
+    for (auto& [batch_key, batch] : batches) batch.move_rows(changes);
+    if (needs_order) {
+      changes.refuse_wrong_order();
+    } else {
+      changes.refuse_cycle();
+    }
+  }
+
+  // Precondition: the changes of all earlier rows are in the write buffers.
+  void start_row(Relation relation) {
+    const bool is_ordered = needs_order || has_ordered_key_triggers(relation);
+    if (is_ordered && changes.get_byte_count() >= kMaxOrderedKeyBytes) {
+      check_keys();
+      // The nodes refuse these keys now if only a later row frees them.
+      for (const auto& [batch_key, batch] : batches)
+        get_write_buffers().flush_unchecked_keys(*batch.table);
+      changes = KeyChanges();
+    }
+    needs_order = is_ordered;
+    ++row_count;
+  }
+
   // Returns the batch to whose values the caller must append the version of the current row.
   VersionBatch& add_version(Relation relation, VersionKind kind) {
     VersionBatch& batch =
@@ -65,7 +90,7 @@ struct Command {
   int64_t row_count = 0;
   bool expects_new_version = false;
   bool may_insert = false;
-  // A table with ordered triggers has freed a key.
+  // A table with ordered triggers has taken or freed a key.
   bool needs_order = false;
 };
 
@@ -90,8 +115,7 @@ void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row
       describe_table(relation)->schema.unique_keys.empty())
     return;
   Command& command = commands[command_id];
-  ++command.row_count;
-  command.needs_order |= has_ordered_key_triggers(relation);
+  command.start_row(relation);
   VersionBatch& batch = command.add_version(relation, VersionKind::kOld);
   for (size_t index = 0; index < batch.columns.size(); ++index) {
     batch.values.get_column(index).append_row(
@@ -111,7 +135,7 @@ void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot
     if (!command.may_insert || !has_ordered_key_triggers(relation) ||
         describe_table(relation)->schema.unique_keys.empty())
       return;
-    ++command.row_count;
+    command.start_row(relation);
   }
   VersionBatch& batch = command.add_version(relation, VersionKind::kNew);
   batch.converter.append_slot(slot, batch.values);
@@ -129,14 +153,7 @@ void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator)
 
 void check_updated_keys(CommandId command_id) {
   const auto entry = commands.extract(command_id);
-  if (!entry || entry.mapped().row_count < 2) return;
-  Command& command = entry.mapped();
-  for (auto& [batch_key, batch] : command.batches) batch.move_rows(command.changes);
-  if (command.needs_order) {
-    command.changes.refuse_wrong_order();
-  } else {
-    command.changes.refuse_cycle();
-  }
+  if (entry && entry.mapped().row_count > 1) entry.mapped().check_keys();
 }
 
 void discard_updated_keys(SubTransactionId subtransaction_id) {

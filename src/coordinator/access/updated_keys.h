@@ -12,7 +12,8 @@ namespace mpp {
 // what the first has written for that key.
 bool has_ordered_key_triggers(Relation relation);
 
-// Called before a command that may both insert rows and free keys.
+// Called before a command that may both insert rows and free keys. A row that moves out of a heap
+// partition, or one without a key, is such an insertion.
 void expect_insertions(CommandId command_id);
 // Called for a version whose key the command changes, or that it moves to another partition.
 void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row);
