@@ -214,6 +214,23 @@ def test_intact_file_of_a_drained_node_repairs_its_shard(start_cluster):
     assert cluster.execute(READ_NOTES.format("notes")) == [(300000, 45000150000)]
 
 
+def test_stop_hands_no_shard_to_a_silently_lost_node(start_cluster):
+    cluster = start_cluster(2, {"mpp.peer_timeout": "60s"}, has_mirrors=True)
+    cluster.execute("CREATE TABLE parcels AS SELECT generate_series(1, 1000) AS id")
+    survivor, lost = cluster.data_nodes
+    shards = list_shards(cluster, survivor)
+    with lost.pause():
+        arguments = ("stop", "--dir", cluster.directory, "--node", survivor.name, "--timeout=3")
+        result = run_mppctl(*arguments, check=False)
+        assert list_shards(cluster, survivor) == shards
+        assert "no node was stopped" in result.stderr
+        lost.destroy()
+    count = wait_until(
+        lambda: cluster.fetch_value("SELECT count(*) FROM parcels"), ignored_errors=(psycopg.Error,)
+    )
+    assert count == 1000
+
+
 def test_follower_reclaims_deleted_wide_rows(start_cluster):
     cluster = start_cluster(2, {**SETTINGS, "mpp.write_buffer": "64MB"}, has_mirrors=True)
     cluster.execute(CREATE_NOTES.format("notes"))

@@ -43,6 +43,7 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(
     const ControlOptions& options, ControlTime now, ReplicaId map_version,
     absl::FunctionRef<bool()> are_shards_fully_replicated) {
   elapsed_ = now - std::exchange(now_, now);
+  previous_removal_times_ = std::exchange(removal_times_, {});
   nodes_.resize(options.nodes.size(), {.down_time = now});
   polls_.resize(options.nodes.size());
   std::vector<NodeIndex> disconnected_nodes;
@@ -79,6 +80,17 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(
             now + kPollInterval};
   }
   return disconnected_nodes;
+}
+
+bool NodeMonitor::try_confirm_removal(ShardId shard_id, ReplicaLocation removed,
+                                      ReplicaLocation remaining) {
+  const std::tuple key(shard_id, removed.node_index, remaining.node_index);
+  const auto previous = previous_removal_times_.find(key);
+  const ControlTime time = previous == previous_removal_times_.end() ? now_ : previous->second;
+  removal_times_[key] = time;
+  if (nodes_[remaining.node_index].report_time >= time) return true;
+  expire_report(remaining.node_index);
+  return false;
 }
 
 bool NodeMonitor::has_recent_report(NodeIndex node_index) const {

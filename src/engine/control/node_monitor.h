@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -58,6 +59,10 @@ class NodeMonitor {
   void skip_recovery_delay() { has_recovery_delay_ = false; }
   // Returns false if the reply does not answer a request of this object.
   bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
+  // Returns whether the node of `remaining` has answered a request that was sent after the first of
+  // the consecutive steps that have made this call. A destroyed machine seems healthy until its
+  // connection times out.
+  bool try_confirm_removal(ShardId shard_id, ReplicaLocation removed, ReplicaLocation remaining);
   // Makes the next update_nodes() request a report.
   void expire_report(NodeIndex node_index) { polls_[node_index].next_time = {}; }
 
@@ -92,6 +97,10 @@ class NodeMonitor {
   std::vector<Node> nodes_;
   std::vector<Poll> polls_;
   std::vector<LatencyHistory> latency_histories_;
+  // The time of that first step, for the calls of try_confirm_removal() in the current step and in
+  // the previous one. The key has the shard, the node to remove and the remaining node.
+  std::map<std::tuple<ShardId, NodeIndex, NodeIndex>, ControlTime> removal_times_;
+  decltype(removal_times_) previous_removal_times_;
   ControlTime now_{};
   // Between the last two calls of update_nodes().
   ControlTime elapsed_{};

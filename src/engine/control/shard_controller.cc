@@ -251,9 +251,12 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
       const bool can_leader_supply = !node.is_stalled && is_node_usable(shard.get_leader_node()) &&
                                      replica != shard.replicas[0] &&
                                      has_reported(shard.id, shard.replicas[0]);
-      remove_if_other(
-          node.is_stalled ? "its disk hangs, or the node is silent" : "it is damaged",
-          [&](ReplicaLocation other) { return is_healthy(shard.id, other) || can_leader_supply; });
+      remove_if_other(node.is_stalled ? "its disk hangs, or the node is silent" : "it is damaged",
+                      [&](ReplicaLocation other) {
+                        return (is_healthy(shard.id, other) ||
+                                (can_leader_supply && other == shard.replicas[0])) &&
+                               monitor_.try_confirm_removal(shard.id, replica, other);
+                      });
     } else if (const auto vote =
                    missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
                vote != missing_votes_.end() && node.is_answering() &&
@@ -267,7 +270,8 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
       if (node.connection.is_partition_suspected)
         cut_links_.emplace(replica.node_index, shard.get_leader_node());
     } else if (node.is_cut_off() && is_healthy(shard.id, shard.replicas[0]) &&
-               cut_links_.contains({replica.node_index, shard.get_leader_node()})) {
+               cut_links_.contains({replica.node_index, shard.get_leader_node()}) &&
+               monitor_.try_confirm_removal(shard.id, replica, shard.replicas[0])) {
       remove_replica(shard, replica.node_index, "the node is cut off from the leader");
     }
   }
@@ -297,6 +301,7 @@ void ShardController::forget_missing_votes(ShardId shard_id) {
 
 // Removing the follower instead would leave shards on both sides of a partition, and no query could
 // reach them all. The commits that wait for its vote fail, because the leader epoch changes.
+// Returns false if the follower is the one to remove.
 bool ShardController::try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower) {
   const NodeIndex leader_node = shard.get_leader_node();
   // The follower may still be evicted, if reads avoided its side first.
@@ -306,6 +311,8 @@ bool ShardController::try_replace_partitioned_leader(const Shard& shard, Replica
       !has_reported(shard.id, follower) || is_damaged(shard.id, follower)) {
     return false;
   }
+  // The follower may have missed its vote because its machine is lost.
+  if (!monitor_.try_confirm_removal(shard.id, shard.replicas[0], follower)) return true;
   editor_.change_leader(shard.id, follower.node_index);
   remove_replica(shard, leader_node, "the node is cut off from another one");
   cut_links_.emplace(leader_node, follower.node_index);
@@ -487,7 +494,8 @@ void ShardController::remove_surplus_replicas(const Shard& shard) {
     }
     const NodeMonitor::Node& node = monitor_.get_node(node_index);
     if (node.connection.is_stopping) {
-      remove_replica(shard, node_index, "the node is being stopped");
+      if (monitor_.try_confirm_removal(shard.id, shard.replicas[index], shard.replicas[0]))
+        remove_replica(shard, node_index, "the node is being stopped");
     } else if ((node.is_slow || !contains_node(targets, node_index)) &&
                is_fully_replicated(editor_.get_next(), shard)) {
       remove_replica(shard, node_index, node.is_slow ? "the node is slow" : "the shard has moved");

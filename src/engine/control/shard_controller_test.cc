@@ -379,6 +379,32 @@ TEST(ShardControllerTest, HangingDiskIsRemovedUnlessAllDisksHang) {
   EXPECT_EQ(cluster.count_replicas(0), 0);
 }
 
+TEST(ShardControllerTest, NoReplicaIsRemovedInFavorOfASilentOne) {
+  enum class Event : uint8_t { kStop, kDamage, kHangingDisk, kPartition };
+  for (const Event event : {Event::kStop, Event::kDamage, Event::kHangingDisk, Event::kPartition}) {
+    for (const size_t survivor_index : {0, 1}) {
+      ModelCluster cluster(4, 2);
+      const Shard shard = cluster.layout.map.shards[0];
+      const ReplicaLocation survivor = shard.replicas[survivor_index];
+      const ReplicaLocation lost = shard.replicas[1 - survivor_index];
+      cluster.nodes[lost.node_index].is_silent = true;
+      ModelCluster::Node& node = cluster.nodes[survivor.node_index];
+      node.connection.is_stopping = event == Event::kStop;
+      node.replicas.at(shard.id).status.is_damaged = event == Event::kDamage;
+      if (event == Event::kHangingDisk) node.connection.flush_latency = 6s;
+      if (event == Event::kPartition) {
+        node.connection.is_partition_suspected = true;
+        cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+      }
+      cluster.run_for(4s);
+      cluster.stop_node(lost.node_index, true);
+      cluster.run_for(4s);
+      EXPECT_EQ(cluster.layout.map.shards[0].replicas, std::vector{survivor})
+          << "event " << static_cast<int>(event) << ", survivor_index " << survivor_index;
+    }
+  }
+}
+
 TEST(ShardControllerTest, CutOffCoordinatorRemovesNothing) {
   ModelCluster cluster(8, 2);
   cluster.controller->skip_recovery_delay();
