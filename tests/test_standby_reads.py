@@ -182,26 +182,96 @@ def test_worker_of_a_dump_starts_while_its_leader_blocks_the_replay(hosts, reade
         assert fetch_value(worker, VALUE) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lookup does not wait for long")
-def test_stalled_standby_reports_no_new_table_as_missing(hosts, reader):
-    reader.execute("SET statement_timeout = '10s'")
+@pytest.mark.parametrize(
+    "query", ["TABLE newer_table", "TABLE newer_schema.notes", "SELECT note FROM counters"]
+)
+def test_stalled_standby_reports_no_new_object_as_missing(hosts, reader, query):
+    reader.execute("SET statement_timeout = '1500ms'")
     with hosts.standby.pause("startup"):
-        hosts.execute("CREATE TABLE newer_table (id int) USING heap")
-        with pytest.raises(psycopg.Error) as error:
-            reader.execute("TABLE newer_table")
-    assert not isinstance(error.value, psycopg.errors.UndefinedTable)
+        hosts.execute("""
+            CREATE TABLE newer_table () USING heap; ALTER TABLE counters ADD COLUMN note text;
+            CREATE SCHEMA newer_schema; CREATE TABLE newer_schema.notes () USING heap""")
+        try:
+            with pytest.raises(psycopg.OperationalError):
+                reader.execute(query)
+        finally:
+            hosts.execute("DROP TABLE newer_table; DROP SCHEMA newer_schema CASCADE")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a status query")
-def test_stalled_standby_gives_a_monitor_no_old_function_result(hosts, reader):
-    function = "CREATE OR REPLACE FUNCTION get_limit() RETURNS int IMMUTABLE RETURN {}"
-    hosts.execute(function.format(1))
+@pytest.mark.parametrize("is_in_path", [False, True])
+def test_table_of_a_new_schema_is_not_reported_as_missing(hosts, reader, is_in_path):
+    schema = f"schema_{is_in_path}".lower()
+    reader.execute(f"SET search_path = {schema}, public")
+    query = "TABLE notes" if is_in_path else f"TABLE {schema}.notes"
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        reader.execute(query)
+    change = f"CREATE SCHEMA {schema}; CREATE TABLE {schema}.notes USING heap AS SELECT 7"
+    # The first attempt must not leave the missing schema in the session's caches.
+    with suppress(psycopg.errors.SerializationFailure):
+        assert read_during_lag(hosts, reader, [change], lambda: fetch_value(reader, query)) == 7
+    assert fetch_value(reader, query) == 7
+
+
+@pytest.mark.parametrize(
+    ("setup", "change", "query"),
+    [
+        (
+            "CREATE FUNCTION get_limit() RETURNS int IMMUTABLE RETURN 1",
+            "CREATE OR REPLACE FUNCTION get_limit() RETURNS int IMMUTABLE RETURN 2",
+            "SELECT get_limit() = 2",
+        ),
+        (
+            "CREATE VIEW limits AS SELECT 1 AS value",
+            "CREATE OR REPLACE VIEW limits AS SELECT 2 AS value",
+            "SELECT value = 2 FROM limits",
+        ),
+        (
+            "CREATE TYPE color AS ENUM ('red')",
+            "ALTER TYPE color ADD VALUE 'blue'",
+            "SELECT cardinality(enum_range(NULL::color)) = 2",
+        ),
+        ("SELECT", "CREATE SEQUENCE tickets", "SELECT to_regclass('tickets') IS NOT NULL"),
+        (
+            "SELECT",
+            "GRANT INSERT ON counters TO analyst",
+            "SELECT has_table_privilege('analyst', 'counters', 'INSERT')",
+        ),
+        (
+            "SELECT",
+            "CREATE ROLE auditor",
+            "SELECT count(*) = 1 FROM pg_roles, unnest('{auditor}'::name[]) n WHERE rolname = n",
+        ),
+    ],
+    ids=["function", "view", "enum", "name", "privilege", "role"],
+)
+def test_stalled_standby_gives_a_monitor_no_old_result(hosts, reader, setup, change, query):
+    hosts.execute(setup)
     wait_for_replay(hosts)
-    reader.execute("SET statement_timeout = '10s'")
-    reader.execute("SELECT get_limit()", prepare=True)
-    with hosts.standby.pause("startup"), suppress(psycopg.OperationalError):
-        hosts.execute(function.format(2))
-        assert fetch_value(reader, "SELECT get_limit()", prepare=True) == 2
+    assert not fetch_value(reader, query, prepare=True)
+    reader.execute("SET statement_timeout = '1500ms'")
+    with hosts.standby.pause("startup"):
+        hosts.execute(change)
+        with pytest.raises(psycopg.OperationalError):
+            reader.execute(query, prepare=True)
+
+
+def test_stalled_standby_answers_status_queries(hosts, reader):
+    queries = [
+        "SELECT now() - pg_last_xact_replay_timestamp(), pg_last_wal_replay_lsn()::text",
+        "SELECT relation::regclass, pg_blocking_pids(pid) FROM pg_locks",
+        "SELECT * FROM pg_stat_activity JOIN pg_roles ON oid = usesysid",
+        "SELECT * FROM pg_stat_wal_receiver, pg_stat_database_conflicts, pg_stat_recovery_prefetch",
+        "SELECT version(), current_setting('port'), count(*) FROM pg_settings",
+        "TABLE pg_replication_slots",
+        "TABLE mpp.standby",
+    ]
+    with hosts.standby.pause("startup"):
+        hosts.execute(INCREMENT)
+        for query in queries:
+            reader.execute(query)
+            reader.execute(query, prepare=True)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            reader.execute("SELECT pg_current_wal_lsn()")
 
 
 def test_standby_answers_only_while_it_is_known_to_be_current(tmp_path):

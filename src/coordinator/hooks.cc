@@ -99,8 +99,8 @@ PlannedStmt* run_postgres_planner(PlannerCall call) {
       call.query, call.query_text, call.cursor_options, call.parameters);
 }
 
-PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
-                            ParamListInfo parameters) {
+PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor_options,
+                                ParamListInfo parameters) {
   redirect_size_functions(as_node(query));
   query = simplify_concurrent_refresh(query);
   push_down_target_list(query);
@@ -111,6 +111,12 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
           [](PlannerCall call) { return plan_distributed_query(call, run_postgres_planner); });
     });
   });
+}
+
+PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
+                            ParamListInfo parameters) {
+  return plan_with_replay_exemption(
+      query, [&] { return plan_adapted_query(query, query_text, cursor_options, parameters); });
 }
 
 void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,

@@ -2,6 +2,7 @@
 
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/succession/catalog_dependence.h"
 #include "coordinator/succession/monitoring_query.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/unused_snapshot.h"
@@ -15,6 +16,7 @@ extern "C" {
 #include "access/xlogrecovery.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid_d.h"
+#include "storage/proc.h"
 #include "storage/sinval.h"
 #include "tcop/pquery.h"
 #include "utils/acl.h"
@@ -43,6 +45,10 @@ TimestampTz lookup_message_time = 0;
 // SharedInvalidMessageCounter at the first lookup of that message.
 uint64 lookup_invalidation_count = 0;
 bool is_search_path_suspect = false;
+// The last message whose query has been exempted from the wait.
+TimestampTz exempt_message_time = 0;
+// Whether invalidations have been received, but not applied.
+bool are_caches_stale = false;
 // Whether the transaction's first snapshot was current, or has been imported.
 bool is_first_snapshot_final = false;
 
@@ -55,7 +61,8 @@ struct WaitLimits {
 enum class WaitResult : uint8_t { kCurrent, kPositionUnknown, kReplayStalled };
 
 // A promotion ends the wait, because a server is elected only if it has every acknowledged commit.
-WaitResult wait_for_replay(WaitLimits limits, UnusedSnapshot& snapshot) {
+// `snapshot` may be null.
+WaitResult wait_for_replay(WaitLimits limits, const UnusedSnapshot* snapshot) {
   const uint64_t round_number = request_confirmation();
   auto deadline = Clock::now() + limits.timeout;
   std::optional<uint64_t> position;
@@ -69,7 +76,7 @@ WaitResult wait_for_replay(WaitLimits limits, UnusedSnapshot& snapshot) {
     const XLogRecPtr previous = std::exchange(replayed_position, GetXLogReplayRecPtr(nullptr));
     if (replayed_position >= position) break;
     if (replayed_position == previous) {
-      if (interval == kMaxPollInterval) snapshot.end_recovery_conflict();
+      if (interval == kMaxPollInterval && snapshot != nullptr) snapshot->end_recovery_conflict();
     } else if (limits.is_extended_by_progress) {
       deadline = Clock::now() + limits.timeout;
     }
@@ -89,7 +96,7 @@ WaitResult catch_up(WaitLimits limits) {
   UnusedSnapshot snapshot;
   WaitResult result = WaitResult::kCurrent;
   try {
-    result = wait_for_replay(limits, snapshot);
+    result = wait_for_replay(limits, &snapshot);
   } catch (const Error&) {
     // The transaction's snapshot survives a rollback to a savepoint.
     snapshot.advance();
@@ -103,10 +110,17 @@ WaitResult catch_up(WaitLimits limits) {
   return result;
 }
 
+bool is_standby_transaction() {
+  return is_standby_configured() && AmRegularBackendProcess() && RecoveryInProgress() &&
+         IsNormalProcessingMode() && IsTransactionState();
+}
+
+// It reads only the server's status, and must be able to do so in any state.
+bool is_mppctl_session() { return strcmp(application_name, "mppctl") == 0; }
+
 // Nested statements and the later fetches of a portal have begun before.
 bool is_wait_needed() {
-  if (!is_standby_configured() || !AmRegularBackendProcess() || !RecoveryInProgress() ||
-      !IsNormalProcessingMode() || !IsTransactionState() || is_statement_running() ||
+  if (!is_standby_transaction() || is_statement_running() ||
       (ActivePortal != nullptr && ActivePortal->queryDesc != nullptr))
     return false;
   if (IsolationUsesXactSnapshot() && is_first_snapshot_final) return false;
@@ -142,32 +156,33 @@ bool may_depend_on_user_objects(const PlannedStmt& plan) {
   foreach_oid(relation_oid, plan.relationOids) {
     if (relation_oid >= FirstNormalObjectId) return true;
   }
-  return plan.invalItems != NIL;
+  return list_length(plan.invalItems) > (is_marked_catalog_independent(plan) ? 1 : 0);
 }
 
 // For a statement that may be a status query, which a stalled standby must answer too.
 void try_catch_up() {
   if (!is_commit_position_recent() || GetRecoveryPauseState() != RECOVERY_NOT_PAUSED ||
-      GetXLogReplayRecPtr(nullptr) == get_stalled_replay_position() ||
-      strcmp(application_name, "mppctl") == 0)
+      GetXLogReplayRecPtr(nullptr) == get_stalled_replay_position() || is_mppctl_session())
     return;
   const WaitLimits limits{holds_earlier_snapshot() ? kConflictLookupTimeout : kLookupTimeout,
                           !has_privs_of_role(GetUserId(), ROLE_PG_MONITOR)};
   call_cpp([&] { catch_up(limits); });
 }
 
+void check_wait_result(WaitResult result, std::chrono::milliseconds timeout) {
+  if (result == WaitResult::kCurrent) return;
+  throw Error(sqlstate::kConnectionFailure,
+              fmt::format("this standby coordinator may lack commits: {} within {} ({} ms)",
+                          result == WaitResult::kReplayStalled
+                              ? "its replay did not advance"
+                              : "neither its coordinator nor the data nodes confirmed its WAL",
+                          timeout == get_peer_timeout() ? "mpp.peer_timeout" : "statement_timeout",
+                          timeout.count()),
+              {}, "Connect to the coordinator, for example with target_session_attrs=primary.");
+}
+
 void require_replay() {
-  const WaitResult result = catch_up({get_peer_timeout()});
-  if (result != WaitResult::kCurrent) {
-    throw Error(sqlstate::kConnectionFailure,
-                fmt::format("this standby coordinator may lack commits: {} within mpp.peer_timeout "
-                            "({} ms)",
-                            result == WaitResult::kReplayStalled
-                                ? "its replay did not advance"
-                                : "neither its coordinator nor the data nodes confirmed its WAL",
-                            get_peer_timeout().count()),
-                {}, "Connect to the coordinator, for example with target_session_attrs=primary.");
-  }
+  check_wait_result(catch_up({get_peer_timeout()}), get_peer_timeout());
   if (lookup_message_time == current_message_time &&
       lookup_invalidation_count != SharedInvalidMessageCounter) {
     throw make_catalog_change_error();
@@ -190,20 +205,28 @@ void await_replay_before_lookup() {
   is_search_path_suspect = lookup_invalidation_count != SharedInvalidMessageCounter;
 }
 
+PlannedStmt* plan_with_replay_exemption(Query* query,
+                                        absl::FunctionRef<PlannedStmt*()> plan_query) {
+  const bool is_independent = is_standby_transaction() && is_catalog_independent(query);
+  PlannedStmt* plan = plan_query();
+  if (is_independent) mark_catalog_independent(*plan);
+  return plan;
+}
+
 void await_replay_before_query(const PlannedStmt& plan) {
   if (std::exchange(is_search_path_suspect, false)) check_search_path();
   if (!is_wait_needed()) return;
   // With an empty search path, a cached plan has passed no hook.
   if (may_depend_on_user_objects(plan)) note_catalog_use();
-  // The planner may have replaced a user's function or view by its result.
   const bool is_exempt =
-      may_depend_on_user_objects(plan) ? is_monitoring_query(plan) : is_status_query(plan);
+      (is_marked_catalog_independent(plan) || is_mppctl_session()) &&
+      (may_depend_on_user_objects(plan) ? is_monitoring_query(plan) : is_status_query(plan));
   // Later statements of the transaction would read with this statement's snapshot.
   if ((IsolationUsesXactSnapshot() && IsTransactionBlock()) || !is_exempt) {
-    call_cpp(require_replay);
-  } else if (lookup_message_time != GetCurrentStatementStartTimestamp()) {
-    try_catch_up();
+    return call_cpp(require_replay);
   }
+  if (lookup_message_time != GetCurrentStatementStartTimestamp()) try_catch_up();
+  exempt_message_time = GetCurrentStatementStartTimestamp();
 }
 
 void await_replay_before_function(Oid function_oid) {
@@ -218,9 +241,41 @@ void await_replay_before_utility(PlannedStmt* plan) {
     const char* name = castNode(VariableSetStmt, statement)->name;
     is_first_snapshot_final |=
         name != nullptr && strcmp(name, "TRANSACTION SNAPSHOT") == 0 && !IsSubTransaction();
+    if (name != nullptr &&
+        (strcmp(name, "role") == 0 || strcmp(name, "session_authorization") == 0))
+      await_replay_before_lookup();
   } else if (PlannedStmtRequiresSnapshot(plan) && !IsA(statement, AlterSystemStmt)) {
     call_cpp(require_replay);
   }
+}
+
+void check_error_is_current(std::string_view sqlstate) {
+  const bool is_path_suspect = std::exchange(is_search_path_suspect, false);
+  if (!is_standby_transaction() || is_mppctl_session()) return;
+  const TimestampTz message_time = GetCurrentStatementStartTimestamp();
+  if (is_path_suspect && lookup_message_time == message_time) throw make_catalog_change_error();
+  if (current_message_time == message_time ||
+      (IsolationUsesXactSnapshot() && is_first_snapshot_final))
+    return;
+  // The lookup of a missing schema calls no hook, and one message may have several statements.
+  const bool is_name_unknown = sqlstate == "42P01" || sqlstate == "3F000";
+  if (!is_name_unknown &&
+      (lookup_message_time != message_time || exempt_message_time == message_time))
+    return;
+  note_catalog_use();
+  // Interrupts are held, so the wait must end by itself.
+  std::chrono::milliseconds timeout = get_peer_timeout();
+  if (StatementTimeout > 0)
+    timeout = std::min(timeout, std::chrono::milliseconds(StatementTimeout));
+  check_wait_result(wait_for_replay({timeout, false}, nullptr), timeout);
+  // Applying them could read the catalog, which is unsafe before the transaction has been aborted.
+  ReceiveSharedInvalidMessages([](SharedInvalidationMessage*) { are_caches_stale = true; },
+                               [] { are_caches_stale = true; });
+  if (lookup_invalidation_count != SharedInvalidMessageCounter) throw make_catalog_change_error();
+}
+
+void finish_error_check() {
+  if (std::exchange(are_caches_stale, false)) InvalidateSystemCaches();
 }
 
 void reset_replay_wait() { is_first_snapshot_final = false; }

@@ -78,24 +78,31 @@ void protect_assigned_gxid() {
 }
 
 // `fields` is the body of an ErrorResponse: strings that each begin with a field type.
-bool may_depend_on_data(std::string_view fields) {
+std::string_view find_error_field(std::string_view fields, char type) {
   for (const std::string_view field : absl::StrSplit(fields, '\0', absl::SkipEmpty())) {
-    if (field[0] != PG_DIAG_SQLSTATE) continue;
-    return std::ranges::none_of(kDataIndependentErrors, [&](std::string_view prefix) {
-      return field.substr(1).starts_with(prefix);
-    });
+    if (field[0] == type) return field.substr(1);
   }
-  return false;
+  return {};
+}
+
+bool may_depend_on_data(std::string_view sqlstate) {
+  return !sqlstate.empty() &&
+         std::ranges::none_of(kDataIndependentErrors, [&](std::string_view prefix) {
+           return sqlstate.starts_with(prefix);
+         });
 }
 
 // The server is already reporting an error, so a failure replaces it instead of being raised.
 int put_error_message(std::string_view fields) {
   std::string replacement;
-  if (may_depend_on_data(fields)) {
+  if (const auto sqlstate = find_error_field(fields, PG_DIAG_SQLSTATE);
+      may_depend_on_data(sqlstate)) {
     // Parse analysis and planning precede the hooks.
     request_statement_round([] { return true; });
     try {
       confirm_pending_round();
+      if (find_error_field(fields, PG_DIAG_SEVERITY_NONLOCALIZED) == "ERROR")
+        check_error_is_current(sqlstate);
     } catch (const Error& error) {
       const ErrorInfo& info = error.get_info();
       replacement = fmt::format("SERROR{0}VERROR{0}C{1}{0}M{2}{0}H{3}{0}{0}", '\0', info.sqlstate,
@@ -136,8 +143,10 @@ int put_message(char type, const char* body, size_t byte_count) {
     case PqMsg_BackendKeyData:
       call_cpp(redirect_new_client);
       break;
-    case PqMsg_BindComplete:
     case PqMsg_ReadyForQuery:
+      finish_error_check();
+      [[fallthrough]];
+    case PqMsg_BindComplete:
       has_statement_round = false;
       break;
     default:

@@ -1,0 +1,122 @@
+#include "coordinator/succession/catalog_dependence.h"
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+
+extern "C" {
+#include "access/transam.h"
+#include "catalog/catalog.h"
+#include "catalog/pg_proc_d.h"
+#include "catalog/pg_type_d.h"
+#include "nodes/nodeFuncs.h"
+#include "nodes/plannodes.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// No system cache has this id, so no invalidation matches it.
+constexpr int kMarkCacheId = -1;
+
+// PostgreSQL's functions with these prefixes describe the server, whatever their argument types.
+constexpr std::string_view kStatusFunctionPrefixes[] = {
+    "pg_backend_pid", "pg_client_encoding",       "pg_conf",      "pg_get_replication_slots",
+    "pg_lock_status", "pg_postmaster_start_time", "pg_prepared_", "pg_show_",
+    "pg_stat_"};
+// The other stable ones with these prefixes take names, or describe the snapshot.
+constexpr std::string_view kCatalogFunctionPrefixes[] = {"current_schema",      "has_",   "pg_",
+                                                         "row_security_active", "to_reg", "txid_"};
+
+struct Sources {
+  bool has_status_function = false;
+  bool has_shared_catalog = false;
+};
+
+bool has_prefix(std::string_view name, std::span<const std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+}
+
+bool is_extension_schema(Oid schema_oid) {
+  return std::string_view(get_namespace_name(schema_oid)) == "mpp";
+}
+
+// Returns whether the type is a user's, or its values are looked up by name, as those of regclass.
+bool is_catalog_type(Oid type_oid) {
+  const Oid element_oid = get_element_type(type_oid);
+  if (OidIsValid(element_oid)) return is_catalog_type(element_oid);
+  return type_oid >= FirstNormalObjectId || type_oid == ANYENUMOID || type_oid == ACLITEMOID ||
+         std::string_view(format_type_be_qualified(type_oid)).starts_with("pg_catalog.reg");
+}
+
+bool may_read_catalog(Oid function_oid, void* context) {
+  Sources& sources = *static_cast<Sources*>(context);
+  const bool is_builtin = function_oid < FirstNormalObjectId;
+  const std::string_view name = get_func_name(function_oid);
+  if (is_builtin ? has_prefix(name, kStatusFunctionPrefixes)
+                 : is_extension_schema(get_func_namespace(function_oid))) {
+    sources.has_status_function = true;
+    return false;
+  }
+  if (!is_builtin) return true;
+  // is_monitoring_function() decides about the volatile ones.
+  if (func_volatile(function_oid) != PROVOLATILE_STABLE) return false;
+  Oid* argument_types = nullptr;
+  int argument_count = 0;
+  const Oid result_type = get_func_signature(function_oid, &argument_types, &argument_count);
+  return has_prefix(name, kCatalogFunctionPrefixes) || is_catalog_type(result_type) ||
+         std::ranges::any_of(std::span(argument_types, argument_count), [](Oid type_oid) {
+           return type_oid == OIDOID || is_catalog_type(type_oid);
+         });
+}
+
+bool find_catalog_use(Node* node, void* context) {
+  if (node == nullptr) return false;
+  switch (nodeTag(node)) {
+    case T_Query:
+      return query_tree_walker_impl(castNode(Query, node), find_catalog_use, context,
+                                    QTW_EXAMINE_RTES_BEFORE);
+    case T_RangeTblEntry: {
+      // An expanded view keeps its OID.
+      const Oid relation_oid = castNode(RangeTblEntry, node)->relid;
+      static_cast<Sources*>(context)->has_shared_catalog |= IsSharedRelation(relation_oid);
+      return relation_oid >= FirstNormalObjectId &&
+             !is_extension_schema(get_rel_namespace(relation_oid));
+    }
+    case T_SQLValueFunction:
+      return castNode(SQLValueFunction, node)->op == SVFOP_CURRENT_SCHEMA;
+    case T_ArrayCoerceExpr:
+    case T_CoerceToDomain:
+    case T_Const:
+    case T_Param:
+    case T_RowExpr:
+      if (is_catalog_type(exprType(node))) return true;
+      break;
+    default:
+      if (check_functions_in_node(node, may_read_catalog, context)) return true;
+  }
+  return expression_tree_walker_impl(node, find_catalog_use, context);
+}
+
+}  // namespace
+
+bool is_catalog_independent(Query* query) {
+  Sources sources;
+  return !find_catalog_use(reinterpret_cast<Node*>(query), &sources) &&
+         (sources.has_status_function || !sources.has_shared_catalog);
+}
+
+void mark_catalog_independent(PlannedStmt& plan) {
+  PlanInvalItem* mark = makeNode(PlanInvalItem);
+  mark->cacheId = kMarkCacheId;
+  plan.invalItems = lcons(mark, plan.invalItems);
+}
+
+bool is_marked_catalog_independent(const PlannedStmt& plan) {
+  return plan.invalItems != NIL &&
+         linitial_node(PlanInvalItem, plan.invalItems)->cacheId == kMarkCacheId;
+}
+
+}  // namespace mpp
