@@ -50,6 +50,9 @@ def test_cursor_follows_changed_settings(orders):
            WHERE id < 0""",
         """SELECT region FROM local_orders
            UNION ALL SELECT current_setting('app.region') FROM orders""",
+        "SELECT region, day FROM orders o LEFT JOIN local_orders l ON l.id = o.id + 1000",
+        "SELECT day FROM orders LEFT JOIN local_orders USING (id)",
+        "SELECT get_region(), get_day(created_at), created_at::date FROM orders ORDER BY id",
         # These are computed at the first fetch.
         "SELECT region, day FROM local_orders ORDER BY day",
         "SELECT created_at::date FROM orders GROUP BY id, 1",
@@ -105,3 +108,26 @@ def test_empty_fetch_does_not_raise_the_error_of_a_later_row(oracle):
            FETCH 0 IN report"""
     )
     oracle.assert_same_result("FETCH report")
+
+
+def test_cursor_reads_a_view_that_is_joined_with_a_function(orders):
+    orders.execute(
+        """CREATE FUNCTION list_parts(int) RETURNS SETOF int STABLE LANGUAGE plpgsql
+               AS 'BEGIN RETURN NEXT $1 + 7; END';
+           BEGIN;
+           DECLARE report CURSOR FOR SELECT part, day, region
+               FROM local_orders l, list_parts(l.quantity) part, orders o WHERE o.id = l.id"""
+    )
+    orders.assert_same_result("FETCH 3 IN report")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine computes the subquery")
+def test_subquery_of_a_cursor_follows_a_changed_setting(orders):
+    orders.execute(
+        """BEGIN;
+           DECLARE report CURSOR FOR
+               SELECT (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o;
+           FETCH report;
+           SET LOCAL app.region = 'south'"""
+    )
+    orders.assert_same_result("FETCH report")

@@ -27,6 +27,8 @@ struct QueryLevel {
   // The level that encloses this one. It differs from `reader` only if `cte` is set.
   const QueryLevel* parent = nullptr;
   CommonTableExpr* cte = nullptr;
+  // The outer joins of `reader` that can replace a row of this level by NULLs.
+  Bitmapset* nulling_joins = nullptr;
 };
 
 // A value that the engine computes in the select list of `level`.
@@ -37,7 +39,7 @@ struct Operand {
   int column_number = 0;
 };
 
-// The functions down to append_result_column() are C-style code.
+// The functions down to make_case() are C-style code.
 Node* make_column_reference(int index, int number, Node* value) {
   return as_node(makeVar(index, static_cast<AttrNumber>(number), exprType(value), exprTypmod(value),
                          exprCollation(value), 0));
@@ -109,9 +111,20 @@ int append_result_column(const Operand& operand) {
     if (reader->setOperations != nullptr) {
       index = append_union_column(reader, reader->setOperations, index, value);
     }
-    number = append_column(*level->reader, make_column_reference(index, number, value));
+    Node* column = make_column_reference(index, number, value);
+    as<Var>(column)->varnullingrels = level->nulling_joins;
+    number = append_column(*level->reader, column);
   }
   return number;
+}
+
+Node* make_case(List* branches, Node* default_value) {
+  CaseExpr* choice = makeNode(CaseExpr);
+  choice->casetype = exprType(default_value);
+  choice->casecollid = exprCollation(default_value);
+  choice->args = branches;
+  choice->defresult = as<Expr>(default_value);
+  return as_node(choice);
 }
 
 bool is_mutable(Node* expression) {
@@ -146,7 +159,13 @@ class ColumnExpansion {
   }
 
   // Returns null unless the column has a stable function and can be deferred.
-  Node* expand_result_column(int number) { return expand_stable_column(top_, number); }
+  Node* expand_result_column(int number) {
+    Node* expanded = expand_stable_column(top_, number);
+    // Above a sort, PostgreSQL evaluates only the expensive columns.
+    const auto is_expensive = [](Node* node, Index) { return calls_mutable_user_function(node); };
+    return top_.query->sortClause == NIL || has_descendant(expanded, is_expensive) ? expanded
+                                                                                   : nullptr;
+  }
 
   // Adds the operands of an expanded `node` to the query, and refers to their result columns.
   Node* add_operands(Node* node) {
@@ -168,8 +187,34 @@ class ColumnExpansion {
         [&] { return make_column_reference(1, static_cast<int>(operands_.size()), expression); });
   }
 
+  // Appends WHEN the row is one of `level` THEN `value`. Returns false if that fails.
+  bool append_branch(List*& branches, const QueryLevel& level, Node* value) {
+    Node* has_row = make_operand(level, call_postgres([] { return makeBoolConst(true, false); }));
+    call_postgres([&] {
+      CaseWhen* branch = makeNode(CaseWhen);
+      branch->expr = as<Expr>(has_row);
+      branch->result = as<Expr>(value);
+      branches = lappend(branches, branch);
+    });
+    return has_row != nullptr;
+  }
+
+  // A source that is a function also computes the entry that its arguments read.
+  [[nodiscard]] bool is_in_source(const Query& query, int index) const {
+    const auto reads_entry = [&](Node* node, Index) {
+      return IsA(node, Var) && as<Var>(node)->varno == index;
+    };
+    foreach_node(RangeTblEntry, entry, query.rtable) {
+      if (sources_.contains(entry) && (foreach_current_index(entry) + 1 == index ||
+                                       has_descendant(entry->functions, reads_entry))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   // Returns null unless columns can be added to the query of entry `index`.
-  const QueryLevel* find_level(const QueryLevel& reader, int index) {
+  QueryLevel* find_level(const QueryLevel& reader, int index) {
     RangeTblEntry* entry = rt_fetch(index, reader.query->rtable);
     QueryLevel level{entry->subquery, &reader, index, &reader};
     if (entry->rtekind == RTE_CTE) {
@@ -181,7 +226,7 @@ class ColumnExpansion {
       if (level.cte->cterefcount > 1 || level.cte->cterecursive) return nullptr;
       level.query = as<Query>(level.cte->ctequery);
     }
-    if (level.query == nullptr || has_whole_row_ || sources_.contains(entry) ||
+    if (level.query == nullptr || has_whole_row_ || is_in_source(*reader.query, index) ||
         sources_.contains(level.cte) || !has_streamed_targets(*level.query)) {
       return nullptr;
     }
@@ -235,12 +280,18 @@ class ColumnExpansion {
     if (column->varlevelsup > 0) {
       return is_conditional ? nullptr : make_operand(level, as_node(column));
     }
-    const QueryLevel* input =
-        column->varnullingrels == nullptr ? find_level(level, column->varno) : nullptr;
+    QueryLevel* input = find_level(level, column->varno);
     if (input != nullptr &&
         (is_flattened(*input->query) || list_length(level.query->rtable) == 1)) {
-      if (is_conditional) return expand_column(*input, column->varattno, true);
-      if (Node* expanded = expand_stable_column(*input, column->varattno)) return expanded;
+      input->nulling_joins = column->varnullingrels;
+      Node* value = is_conditional ? expand_column(*input, column->varattno, true)
+                                   : expand_stable_column(*input, column->varattno);
+      if (value != nullptr) {
+        if (input->nulling_joins == nullptr) return value;
+        List* branches = NIL;
+        if (!append_branch(branches, *input, value)) return nullptr;
+        return call_postgres([&] { return make_case(branches, make_null_like(value)); });
+      }
     }
     const RangeTblEntry* entry = rt_fetch(column->varno, level.query->rtable);
     const bool is_computed_anyway =
@@ -265,26 +316,11 @@ class ColumnExpansion {
       if (branch == nullptr || branch->query->setOperations != nullptr) return true;
       Node* value = expand_stable_column(*branch, column->varattno);
       if (value == nullptr || exprType(value) != column->vartype) return false;
-      Node* is_branch =
-          make_operand(*branch, call_postgres([] { return makeBoolConst(true, false); }));
-      call_postgres([&] {
-        CaseWhen* branch_case = makeNode(CaseWhen);
-        branch_case->expr = as<Expr>(is_branch);
-        branch_case->result = as<Expr>(value);
-        cases = lappend(cases, branch_case);
-      });
-      return is_branch == nullptr;
+      return !append_branch(cases, *branch, value);
     });
     Node* computed_value = make_operand(level, as_node(column), column->varattno);
     if (is_unsupported || cases == NIL || computed_value == nullptr) return nullptr;
-    return call_postgres([&] {
-      CaseExpr* choice = makeNode(CaseExpr);
-      choice->casetype = column->vartype;
-      choice->casecollid = column->varcollid;
-      choice->args = cases;
-      choice->defresult = as<Expr>(computed_value);
-      return as_node(choice);
-    });
+    return call_postgres([&] { return make_case(cases, computed_value); });
   }
 
   const QueryLevel top_;
@@ -299,7 +335,11 @@ class ColumnExpansion {
 }  // namespace
 
 std::optional<DeferredColumns> defer_stable_columns(Query* query, const List* source_numbers) {
-  if (!has_streamed_targets(*query) || !is_mutable(as_node(query))) return std::nullopt;
+  if (query->distinctClause != NIL ||
+      (query->sortClause != NIL && query->setOperations != nullptr) ||
+      !is_mutable(as_node(query))) {
+    return std::nullopt;
+  }
   query = call_postgres([&] { return copy_node(query); });
   ColumnExpansion expansion(query, source_numbers);
   std::vector<Node*> expansions;
