@@ -379,6 +379,34 @@ def test_function_without_arbitrary_rows_remains_inlined(events):
     assert not [line for (line,) in plan if "Function Scan" in line or "Sort" in line]
 
 
+@pytest.mark.parametrize(
+    ("window_call", "arguments"),
+    [
+        ("rank()", "1, 1"),
+        ("sum(id)", "1, 1"),
+        ("row_number()", "1, 2"),
+        pytest.param(
+            "row_number()",
+            "1, 1",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the function is not inlined"
+            ),
+        ),
+    ],
+)
+def test_unused_column_of_a_repeated_function_raises_no_error(oracle, window_call, arguments):
+    oracle.execute(
+        f"""CREATE TABLE sales AS SELECT n AS id, n % 5 AS quantity FROM generate_series(1, 100) n;
+            CREATE FUNCTION rank_sales(int) RETURNS TABLE (id int, share int, rank bigint)
+                STABLE LANGUAGE sql AS
+                'SELECT id, 1 / quantity, {window_call} OVER (ORDER BY id) FROM sales WHERE id > $1';
+            PREPARE report (int, int) AS
+                SELECT sum(a.rank) FROM rank_sales($1) a JOIN rank_sales($2 + 0) b USING (id)"""
+    )
+    for _ in range(7):
+        oracle.assert_same_result(f"EXECUTE report ({arguments})")
+
+
 def test_stable_function_has_one_result_in_a_utility_statement(events):
     events.execute(
         """CREATE FUNCTION find_first(int) RETURNS int STABLE LANGUAGE sql AS

@@ -13,4 +13,7 @@
   were returned, because their values change. PostgreSQL has no cheap test for a changed setting either.
 - **Also fixed:** `FETCH 0` declared that all rows would be read, so the next fetch could raise the error of
   a later row.
-- **Test:** `tests/test_cursor_settings.py`.
+- **Open:** A column that has a subquery keeps the settings of the first fetch, as do the other columns of that
+  list. Deferring a correlated subquery would run it on the coordinator for each row.
+- **Test:** `tests/test_cursor_settings.py`, with the expected failure
+  `test_subquery_of_a_cursor_follows_a_changed_setting`.

@@ -1,8 +1,11 @@
 #include "coordinator/query/planning/repeated_functions.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <vector>
 
+#include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
@@ -14,6 +17,7 @@ extern "C" {
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
 #include "optimizer/clauses.h"
+#include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
 #include "utils/syscache.h"
 }
@@ -24,11 +28,10 @@ namespace {
 // Of the statements that are being planned.
 List* repeated_function_oids = NIL;
 
-bool may_be_equal_call(const FuncExpr& call, const FuncExpr* other) {
-  if (other == &call || other->funcid != call.funcid) return false;
-  for (int index = 0; index < std::min(list_length(call.args), list_length(other->args)); ++index) {
-    Node* left = strip_implicit_coercions(as_node(list_nth(call.args, index)));
-    Node* right = strip_implicit_coercions(as_node(list_nth(other->args, index)));
+bool may_be_equal_arguments(const List* arguments, const List* others) {
+  for (int index = 0; index < std::min(list_length(arguments), list_length(others)); ++index) {
+    Node* left = as_node(list_nth(arguments, index));
+    Node* right = as_node(list_nth(others, index));
     if (IsA(left, Const) && IsA(right, Const) && exprType(left) == exprType(right) &&
         !equal(left, right)) {
       return false;
@@ -52,27 +55,52 @@ bool is_stable_sql_function(Oid function_oid) {
   return result;
 }
 
-// Returns null unless PostgreSQL would inline `call`, the function of `entry`. Its planner may not
-// reach the entry, and therefore decides whether the errors of the body and arguments are raised.
-// Throws PostgresError.
-Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call) {
-  if (!call_postgres([&] { return is_stable_sql_function(call.funcid); })) return nullptr;
-  Query* body = nullptr;
+// PostgreSQL's planner may not reach a call, and therefore decides whether the errors of its body
+// and arguments are raised. Throws PostgresError, as do the next two functions.
+void ignore_evaluation_error(absl::FunctionRef<void()> analyze) {
   try {
-    run_in_subtransaction([&] {
-      body = call_postgres([&] {
-        PlannerGlobal global{.type = T_PlannerGlobal};
-        PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
-        RangeTblEntry* copy = copy_node(entry);
-        copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
-        return inline_set_returning_function(&root, copy);
-      });
-    });
+    run_in_subtransaction(analyze);
   } catch (const Error& error) {
     if (!is_evaluation_error(error)) throw;
   }
+}
+
+List* fold_arguments(const FuncExpr& call) {
+  Node* arguments = as_node(call.args);
+  ignore_evaluation_error([&] {
+    arguments = substitute_planned_parameters(arguments);
+    arguments = call_postgres([&] { return eval_const_expressions(nullptr, arguments); });
+  });
+  return as<List>(arguments);
+}
+
+// Returns null unless PostgreSQL would inline `call`, the function of `entry`.
+Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call) {
+  if (!call_postgres([&] { return is_stable_sql_function(call.funcid); })) return nullptr;
+  Query* body = nullptr;
+  ignore_evaluation_error([&] {
+    body = call_postgres([&] {
+      PlannerGlobal global{.type = T_PlannerGlobal};
+      PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
+      RangeTblEntry* copy = copy_node(entry);
+      copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
+      return inline_set_returning_function(&root, copy);
+    });
+  });
   return body;
 }
+
+bool has_parameter(List* arguments) {
+  return has_descendant(arguments, [](Node* node, Index) {
+    return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXTERN;
+  });
+}
+
+struct RepeatedFunctions {
+  List* oids = NIL;
+  // A plan for the values of the parameters may find that the calls differ.
+  bool depends_on_parameters = false;
+};
 
 // Searches a statement and the bodies that it would inline. Methods throw PostgresError.
 class CallSearch {
@@ -89,17 +117,25 @@ class CallSearch {
     return has_distributed_body;
   }
 
-  [[nodiscard]] List* list_repeated_functions() const {
-    List* function_oids = NIL;
-    call_postgres([&] {
-      for (const FuncExpr* call : arbitrary_calls_) {
-        if (std::ranges::any_of(
-                calls_, [&](const FuncExpr* other) { return may_be_equal_call(*call, other); })) {
-          function_oids = list_append_unique_oid(function_oids, call->funcid);
-        }
+  [[nodiscard]] RepeatedFunctions list_repeated_functions() const {
+    RepeatedFunctions result;
+    absl::flat_hash_map<const FuncExpr*, List*> folded_arguments;
+    const auto get_arguments = [&](const FuncExpr* call) {
+      if (!folded_arguments.contains(call)) folded_arguments[call] = fold_arguments(*call);
+      return folded_arguments[call];
+    };
+    for (const FuncExpr* call : arbitrary_calls_) {
+      for (const FuncExpr* other : calls_) {
+        if (other == call || other->funcid != call->funcid) continue;
+        List* arguments = get_arguments(call);
+        List* others = get_arguments(other);
+        if (!call_postgres([&] { return may_be_equal_arguments(arguments, others); })) continue;
+        result.oids =
+            call_postgres([&] { return list_append_unique_oid(result.oids, call->funcid); });
+        result.depends_on_parameters |= has_parameter(arguments) || has_parameter(others);
       }
-    });
-    return function_oids;
+    }
+    return result;
   }
 
  private:
@@ -131,15 +167,15 @@ class CallSearch {
 
 PlannedStmt* plan_with_repeated_functions(Query* statement,
                                           absl::FunctionRef<PlannedStmt*()> plan) {
-  List* function_oids = call_cpp([&] {
+  const RepeatedFunctions functions = call_cpp([&] {
     CallSearch search;
     search.add_calls(statement);
     return search.list_repeated_functions();
   });
-  if (function_oids == NIL) return plan();
+  if (functions.oids == NIL) return plan();
   List* const enclosing_oids = repeated_function_oids;
   PlannedStmt* volatile result = nullptr;
-  repeated_function_oids = list_concat(function_oids, enclosing_oids);
+  repeated_function_oids = list_concat(functions.oids, enclosing_oids);
   PG_TRY();
   {
     result = plan();
@@ -149,6 +185,8 @@ PlannedStmt* plan_with_repeated_functions(Query* statement,
     repeated_function_oids = enclosing_oids;
   }
   PG_END_TRY();
+  // The plan cache then keeps using custom plans.
+  if (functions.depends_on_parameters) result->planTree->total_cost += disable_cost;
   return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/scan_reduction.h"
@@ -212,8 +213,10 @@ PlannedStmt* plan_without_speculation(const Query* query, ParamListInfo paramete
   };
   return call_postgres([&] {
     Query* copy = copy_node(query);
-    return plan_with_repeated_functions(copy,
-                                        [&] { return standard_planner(copy, "", 0, parameters); });
+    return plan_for_parameters(parameters, [&] {
+      return plan_with_repeated_functions(
+          copy, [&] { return standard_planner(copy, "", 0, parameters); });
+    });
   });
 }
 

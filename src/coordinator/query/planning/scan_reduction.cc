@@ -107,10 +107,24 @@ Query* make_reduction_query(const Query& statement, FromExpr* join_tree, int ind
   return query;
 }
 
-bool is_repeatable_aggregate(const Aggref& aggregate) {
+bool is_repeatable_aggregate(Oid function_oid, Oid type_oid) {
   constexpr std::string_view kNames[] = {"count", "sum", "avg", "min", "max"};
-  return aggregate.aggtype != FLOAT4OID && aggregate.aggtype != FLOAT8OID &&
-         contains(kNames, get_builtin_name(aggregate.aggfnoid));
+  return type_oid != FLOAT4OID && type_oid != FLOAT8OID &&
+         contains(kNames, get_builtin_name(function_oid));
+}
+
+// Unless its frame counts rows, such a function does not depend on the order of peers.
+bool is_repeatable_window_function(const WindowFunc& function) {
+  constexpr std::string_view kNames[] = {"rank", "dense_rank", "percent_rank", "cume_dist"};
+  return function.winagg ? is_repeatable_aggregate(function.winfnoid, function.wintype)
+                         : contains(kNames, get_builtin_name(function.winfnoid));
+}
+
+bool has_rows_frame(const Query& query) {
+  foreach_node(WindowClause, clause, query.windowClause) {
+    if ((clause->frameOptions & FRAMEOPTION_ROWS) != 0) return true;
+  }
+  return false;
 }
 
 bool is_repeatable_entry(const RangeTblEntry& entry) {
@@ -138,13 +152,15 @@ bool is_repeatable_node(Node* node) {
     case T_Query: {
       const Query& query = *as<Query>(node);
       return query.commandType == CMD_SELECT && query.limitCount == nullptr &&
-             query.limitOffset == nullptr && !query.hasDistinctOn && !query.hasWindowFuncs &&
+             query.limitOffset == nullptr && !query.hasDistinctOn && !has_rows_frame(query) &&
              query.rowMarks == NIL;
     }
     case T_RangeTblEntry:
       return is_repeatable_entry(*as<RangeTblEntry>(node));
     case T_Aggref:
-      return is_repeatable_aggregate(*as<Aggref>(node));
+      return is_repeatable_aggregate(as<Aggref>(node)->aggfnoid, as<Aggref>(node)->aggtype);
+    case T_WindowFunc:
+      return is_repeatable_window_function(*as<WindowFunc>(node));
     case T_SubLink:
       return as<SubLink>(node)->subLinkType != ARRAY_SUBLINK;
     case T_CommonTableExpr:

@@ -1,0 +1,15 @@
+# A repeated SQL function computes its unused columns
+
+- **Found by:** The independent test of clients; a regression of `inlined_function_called_twice`.
+- **Symptom:** A join of two calls of a STABLE set function raises the error of a column that neither call
+  uses, such as a division by zero.
+- **Cause:** Such a function is not inlined if its rows may be arbitrary and its arguments may be equal. Every
+  window function counted as arbitrary, and every parameter as possibly equal.
+- **Fix:** The ranks, and exact aggregates over frames that do not count rows, are repeatable. Arguments are
+  compared after folding, with the values of a custom plan. A generic plan that needs the call gets a
+  prohibitive cost, so the statement is planned at each execution.
+- **Open:** The error remains if the arguments are equal or no constants, and the body does have arbitrary rows,
+  as with `row_number()` or LIMIT. Inlining would let the two calls differ, which is worse. A shared CTE would
+  compute the same columns in PostgreSQL's executor.
+- **Test:** `test_unused_column_of_a_repeated_function_raises_no_error` in `tests/test_repeated_evaluation.py`,
+  whose last case is an expected failure.
