@@ -399,7 +399,8 @@ def test_unused_column_of_a_repeated_function_raises_no_error(oracle, window_cal
         f"""CREATE TABLE sales AS SELECT n AS id, n % 5 AS quantity FROM generate_series(1, 100) n;
             CREATE FUNCTION rank_sales(int) RETURNS TABLE (id int, share int, rank bigint)
                 STABLE LANGUAGE sql AS
-                'SELECT id, 1 / quantity, {window_call} OVER (ORDER BY id) FROM sales WHERE id > $1';
+                'SELECT id, 1 / quantity, {window_call} OVER (ORDER BY id)
+                 FROM sales WHERE id > $1';
             PREPARE report (int, int) AS
                 SELECT sum(a.rank) FROM rank_sales($1) a JOIN rank_sales($2 + 0) b USING (id)"""
     )

@@ -52,6 +52,8 @@ ON_COORDINATOR = [
 EXTENSION_QUERIES = [
     "SELECT lower(name), count(*) FROM things GROUP BY name",
     "SELECT count(DISTINCT name), count(DISTINCT tags), count(DISTINCT path) FROM things",
+    "SELECT lower(name) FROM (SELECT DISTINCT name FROM things ORDER BY name LIMIT 9) names",
+    "SELECT DISTINCT path, id % 2 FROM things ORDER BY path DESC, 2 LIMIT 9",
     "SELECT count(*) FROM things a JOIN things b USING (name, tags, path)",
     "SELECT id FROM things WHERE name = 'éA3' OR name IN ('B1', 'b-2') OR name LIKE 'b_0'",
     "SELECT id, rank() OVER (PARTITION BY name ORDER BY path) FROM things",

@@ -256,10 +256,12 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   if (!distinct_keys.empty() && !query.hasDistinctOn) {
     AggregateOperator grouping{distinct_keys};
     const std::vector<ColumnId> values = replace_grouping_keys(plan_, node, grouping);
-    for (ColumnId& column_id : select.columns) {
+    const auto replace_key = [&](ColumnId& column_id) {
       const auto key = std::ranges::find(distinct_keys, column_id);
       if (key != distinct_keys.end()) column_id = values[key - distinct_keys.begin()];
-    }
+    };
+    std::ranges::for_each(select.columns, replace_key);
+    for (auto& [reference, column_id] : column_by_reference) replace_key(column_id);
     node = make_node(std::move(grouping), std::move(node));
   }
   std::vector<SortKey> order;
