@@ -19,10 +19,6 @@ namespace mpp {
 
 namespace {
 
-// A worker that has published nothing for this long is blocked by its disk, and could not tell that
-// the server has been replaced.
-constexpr std::chrono::seconds kMaxStatusAge{10};
-
 void terminate_sessions(bool (*is_selected)(const LocalPgBackendStatus& session)) {
   call_postgres([&] {
     for (int index = 1; index <= pgstat_fetch_stat_numbackends(); ++index) {
@@ -64,7 +60,7 @@ void terminate_conflicting_sessions() {
 
 void redirect_new_client() {
   const std::optional<SharedStatus> status = read_shared_status();
-  if (!status || (!status->may_be_superseded && get_status_age() < kMaxStatusAge)) return;
+  if (!status || (!status->may_be_superseded && !is_status_stale())) return;
   constexpr char kParameter[] = "in_hot_standby\0on";
   call_postgres([&] { pq_putmessage(PqMsg_ParameterStatus, kParameter, sizeof kParameter); });
 }

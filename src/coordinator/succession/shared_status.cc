@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 
+#include <chrono>
+
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/succession/read_confirmation.h"
@@ -17,6 +19,7 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::seconds kCommandLifetime{1};
+constexpr std::chrono::seconds kMaxStatusAge{10};
 // Two election records and the lost nodes, with host names of the maximum length.
 constexpr size_t kMaxStatusBytes = size_t{3} * kMaxNodeCount * 280;
 
@@ -38,6 +41,8 @@ const char* show_partner_status() {
     std::optional<SharedStatus> status = read_shared_status();
     text.clear();
     if (!status) return;
+    // Without its worker, a coordinator confirms no read, so its standby must regard it as silent.
+    if (status->own_status.state.role == SuccessionRole::kPrimary && is_status_stale()) return;
     // A standby answers once per confirmation round, and its coordinator knows the voters.
     if (SuccessionState& state = status->own_status.state; state.role == SuccessionRole::kStandby) {
       for (ElectionRecord& record : state.records) record.voters.clear();
@@ -83,8 +88,8 @@ std::optional<SharedStatus> read_shared_status() {
   return deserialize<SharedStatus>({area->bytes, area->byte_count});
 }
 
-std::chrono::steady_clock::duration get_status_age() {
-  return std::chrono::steady_clock::now() - area->publication_time.load();
+bool is_status_stale() {
+  return std::chrono::steady_clock::now() - area->publication_time.load() >= kMaxStatusAge;
 }
 
 void submit_command(OperatorCommand command) {

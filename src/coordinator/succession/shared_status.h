@@ -2,8 +2,6 @@
 
 // What the succession worker shares with the sessions of its server and with its partner.
 
-#include <chrono>
-
 #include "common/backup_and_standby.h"
 #include "transaction/succession/succession.h"
 
@@ -24,8 +22,9 @@ void initialize_shared_status();
 void publish_status(const SharedStatus& status);
 // Returns nullopt until the worker has published a status.
 std::optional<SharedStatus> read_shared_status();
-// Precondition: a status has been published.
-std::chrono::steady_clock::duration get_status_age();
+// Returns whether the worker is paused, or blocked by its disk. It could then not tell that the
+// server has been replaced. Precondition: a status has been published.
+bool is_status_stale();
 
 // A command expires unless it is submitted again within a second, so it ends with its session.
 void submit_command(OperatorCommand command);

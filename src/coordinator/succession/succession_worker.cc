@@ -243,7 +243,8 @@ class SuccessionWorker final : SuccessionEnvironment {
     const SuccessionRole role = status.state.role;
     if (role != previous_state.role) note_role_change(previous_state, observation.command);
     status.wal_position = wal_position;
-    if (role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
+    if (role == SuccessionRole::kPrimary)
+      status.lost_majority = list_lost_majority(check_dispatcher_stall());
     status.history_state = get_history_state();
     status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
     status.stream_token = role == SuccessionRole::kStandby ? get_stream_token() : streaming_token_;
@@ -276,6 +277,14 @@ class SuccessionWorker final : SuccessionEnvironment {
   }
 
  private:
+  // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
+  bool check_dispatcher_stall() {
+    const uint64_t heartbeat = get_shared_state().dispatcher_heartbeat;
+    if (std::exchange(dispatcher_heartbeat_, heartbeat) != heartbeat) dispatcher_silence_ = {};
+    dispatcher_silence_ += kTickInterval;
+    return dispatcher_silence_ > get_peer_timeout();
+  }
+
   // Returns whether most nodes that the partner last reported as lost have answered this server. A
   // restarted partner needs more nodes than a standby whose disk is confirmed, so it suffices then
   // that enough voters for an election have answered.
@@ -441,6 +450,8 @@ class SuccessionWorker final : SuccessionEnvironment {
   // The same while that standby streams.
   uint64_t streaming_token_ = 0;
   bool has_compared_wal_ = false;
+  uint64_t dispatcher_heartbeat_ = 0;
+  std::chrono::milliseconds dispatcher_silence_{};
   uint64_t partner_election_id_ = 0;
   std::optional<SuccessionRole> logged_role_;
   bool has_requested_promotion_ = false;

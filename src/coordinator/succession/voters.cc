@@ -20,14 +20,14 @@ std::vector<Voter> list_voters() {
   return available_voters.size() >= kMinAutomaticVoterCount ? available_voters : all_voters;
 }
 
-std::vector<Voter> list_lost_majority() {
+std::vector<Voter> list_lost_majority(bool is_dispatcher_stalled) {
   std::vector<Voter> lost_nodes;
   size_t active_count = 0;
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     if (nodes[index].is_drained) continue;
     ++active_count;
-    if (get_node_status(index).get_state() == NodeState::kDown)
+    if (is_dispatcher_stalled || get_node_status(index).get_state() == NodeState::kDown)
       lost_nodes.push_back({nodes[index].host, nodes[index].port});
   }
   // Half of the nodes suffice for commits, but not to confirm a disk.

@@ -1,0 +1,22 @@
+"""A coordinator that answers its standby, but cannot serve, is replaced."""
+
+import pytest
+
+from harness import wait_until
+from harness.accounts import create_accounts
+from harness.manual_hosts import ManualHosts
+
+
+@pytest.mark.parametrize("worker_name", ["pg_mpp dispatcher", "pg_mpp succession"])
+def test_coordinator_with_a_paused_worker_is_replaced(tmp_path, worker_name):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.execute("UPDATE accounts SET balance = balance + 1")
+        old = hosts.coordinator
+        with old.pause(worker_name):
+            hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '1s'", hosts.standby)
+            hosts.execute("SELECT pg_reload_conf()", hosts.standby)
+            hosts.coordinator, hosts.standby = hosts.standby, old
+            assert hosts.fetch_balance() == 1
+        wait_until(lambda: not old.get_pid())
