@@ -347,7 +347,7 @@ struct CopyScanOperator {
 };
 
 // Data nodes only; never in the optimizer's input. Locks and marks the row versions that its input
-// names, which are on this node (see RowClaim). Emits every input row, with two more columns.
+// names, which are on this node (see RowClaim). Emits every input row, with three more columns.
 struct ClaimOperator {
   TransactionContext transaction;
   StorageId storage_id = 0;
@@ -364,6 +364,12 @@ struct ClaimOperator {
   ColumnId outcome_column = 0;
   // The row locator of the new version's origin; kInvalidRowId if the row is new in its shard.
   ColumnId origin_column = 0;
+  // The old and the new value of each assigned column of a foreign key.
+  std::vector<std::pair<ColumnId, ColumnId>> assigned_references;
+  // A bigint with get_reference_bit() of each of those that the row changes. It is
+  // kAllReferenceBits if PostgreSQL checks all foreign keys of the row: for one that is new in its
+  // partition, and for a version that the transaction has written.
+  ColumnId reference_mask_column = 0;
   // Only for a partitioned table: the storage of each partition, ascending by OID, and the columns
   // with the OIDs of the old and the new version's partitions.
   std::vector<std::pair<uint32_t, StorageId>> partition_storage_ids;
@@ -375,6 +381,10 @@ struct ClaimOperator {
 struct ClaimedInput {
   ColumnId outcome_column = 0;
   ColumnId origin_column = 0;
+  // Set if the write has foreign keys; see ClaimOperator.
+  std::optional<ColumnId> reference_mask_column;
+  // The new values of ClaimOperator::assigned_references.
+  std::vector<ColumnId> assigned_references;
   // See WriteRows.
   bool are_keys_unchanged = false;
   // Reported for the rows with outcome kDefer.

@@ -27,6 +27,12 @@ constexpr bool removes_version(RowAction action) {
   return action == RowAction::kUpdate || action == RowAction::kDelete;
 }
 
+// See ClaimOperator::reference_mask_column. Assigned columns beyond the 62nd share their bits, and
+// only kAllReferenceBits has kNewRowReferenceBit.
+inline constexpr int64_t kAllReferenceBits = -1;
+inline constexpr int64_t kNewRowReferenceBit = int64_t{1} << 62;
+constexpr int64_t get_reference_bit(size_t index) { return int64_t{1} << (index % 62); }
+
 // A request to lock a row version that the statement's snapshot sees, and to mark it as deleted if
 // the action removes it.
 struct RowClaim {
@@ -42,6 +48,8 @@ struct RowClaim {
   bool is_exclusive = false;
   // The new version belongs to another shard or partition.
   bool is_moved = false;
+  // Set by the store: the claiming transaction has created the version.
+  bool is_own_version = false;
 };
 
 }  // namespace mpp

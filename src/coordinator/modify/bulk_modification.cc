@@ -80,8 +80,8 @@ class NodeAttempt {
   }
 
  private:
-  // Unlike the nodes, PostgreSQL does not check a foreign key whose value an update keeps. Neither
-  // a violation nor a deadlock at a referenced heap table is therefore final.
+  // PostgreSQL does not check a foreign key whose new value equals the old one, even in another
+  // representation. Neither a violation nor a deadlock at a referenced heap table is thus final.
   static bool try_check_foreign_keys(WriteExecution& execution,
                                      std::chrono::steady_clock::duration timeout) {
     try {

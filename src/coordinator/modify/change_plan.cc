@@ -26,6 +26,7 @@ struct ChangeColumns {
     new_relation = old_relation = take_columns(1)[0];
     new_row = take_columns(layout.has_new_rows ? row_width : 0);
     old_keys = take_columns(list_length(layout.assigned_key_columns));
+    old_references = take_columns(list_length(layout.assigned_reference_columns));
     proposed_row = take_columns(layout.is_upsert ? row_width : 0);
     returned = take_columns(columns.size());
   }
@@ -37,6 +38,7 @@ struct ChangeColumns {
   ColumnId new_relation;
   std::vector<ColumnId> new_row;
   std::vector<ColumnId> old_keys;
+  std::vector<ColumnId> old_references;
   std::vector<ColumnId> proposed_row;
   std::vector<ColumnId> returned;
 };
@@ -85,10 +87,16 @@ ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const Ch
                       // ON CONFLICT chooses its lock before it knows the new values.
                       .is_exclusive = layout.is_upsert && layout.assigned_key_columns != NIL,
                       .outcome_column = plan.add_column({TypeId::kInt32}),
-                      .origin_column = plan.add_column({TypeId::kInt64})};
+                      .origin_column = plan.add_column({TypeId::kInt64}),
+                      .reference_mask_column = plan.add_column({TypeId::kInt64})};
   foreach_int(number, layout.assigned_key_columns) {
     claim.assigned_keys.emplace_back(
         columns.old_keys[foreach_current_index(number)],
+        columns.new_row[table.get_column_index(static_cast<ColumnNumber>(number))]);
+  }
+  foreach_int(number, layout.assigned_reference_columns) {
+    claim.assigned_references.emplace_back(
+        columns.old_references[foreach_current_index(number)],
         columns.new_row[table.get_column_index(static_cast<ColumnNumber>(number))]);
   }
   if (layout.is_distribution_key_assigned) {
@@ -166,6 +174,9 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
     write.columns = columns.new_row;
     if (layout.checks_foreign_keys) add_foreign_keys(target, write);
   }
+  if (!write.foreign_keys.empty()) input.reference_mask_column = claim.reference_mask_column;
+  for (const auto& [old_value, new_value] : claim.assigned_references)
+    input.assigned_references.push_back(new_value);
   if (is_partitioned_table(target)) {
     write.partition_column = columns.new_relation;
   } else if (layout.has_new_rows) {
@@ -208,6 +219,7 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
   if (is_partitioned_table(target)) add_partitions(target, *table, columns, claim);
   WriteOperator write = make_write(target, *table, layout, columns, claim);
   std::vector<ColumnId> claimed_columns = {claim.outcome_column, claim.origin_column};
+  if (!write.foreign_keys.empty()) claimed_columns.push_back(claim.reference_mask_column);
   add_columns(claimed_columns, write.columns);
   if (write.partition_column) add_columns(claimed_columns, {&columns.new_relation, 1});
   add_columns(claimed_columns, write.claimed_input->deferred_columns);

@@ -50,6 +50,9 @@ class ChangeQueryBuilder {
       if (value != nullptr) append_target(output_, value);
     }
     foreach_int(number, layout.assigned_key_columns) append_target(output_, get_old_value(number));
+    foreach_int(number, layout.assigned_reference_columns) {
+      append_target(output_, get_old_value(number));
+    }
     foreach_ptr(Node, value, changes_.proposed_row) {
       if (value != nullptr) append_target(output_, pass_through(value));
     }
@@ -87,6 +90,11 @@ class ChangeQueryBuilder {
       for (const ForeignKey& key : list_foreign_keys(target_)) {
         layout.checks_foreign_keys |=
             layout.has_inserts || std::ranges::any_of(key.columns, is_assigned);
+        for (const ColumnNumber number : key.columns) {
+          if (!is_assigned(number)) continue;
+          layout.assigned_reference_columns = call_postgres(
+              [&] { return list_append_unique_int(layout.assigned_reference_columns, number); });
+        }
       }
     });
     for (int number = -1; (number = bms_next_member(key_columns_, number)) >= 0;) {
@@ -264,7 +272,8 @@ List* ChangeLayout::encode_fields() const {
                           is_distribution_key_assigned, is_repeatable, checks_foreign_keys}) {
     fields = lappend(fields, makeBoolean(flag));
   }
-  return lappend(lappend(fields, assigned_key_columns), key_columns);
+  return list_concat(fields,
+                     make_list({assigned_key_columns, key_columns, assigned_reference_columns}));
 }
 
 ChangeLayout ChangeLayout::decode_fields(List* fields) {
@@ -277,6 +286,7 @@ ChangeLayout ChangeLayout::decode_fields(List* fields) {
           get_flag(5),
           get_flag(6),
           as<List>(list_nth(fields, 7)),
+          as<List>(list_nth(fields, 8)),
           as<List>(llast(fields))};
 }
 

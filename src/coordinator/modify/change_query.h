@@ -10,7 +10,7 @@ namespace mpp {
 // - the row locator of the old version, and the RowAction;
 // - as a bigint, the OID of the old version's table or partition;
 // - with `has_new_rows`, the columns of the target's schema for the new version;
-// - the old values of `assigned_key_columns`;
+// - the old values of `assigned_key_columns`, and then of `assigned_reference_columns`;
 // - with `is_upsert`, the columns of the schema for the proposed row;
 // - the RETURNING list.
 struct ChangeLayout {
@@ -29,6 +29,8 @@ struct ChangeLayout {
   // All attribute numbers in unique keys, if an update may change one or move a row to another
   // partition.
   List* key_columns = NIL;
+  // The attribute numbers in foreign keys that an update may change.
+  List* assigned_reference_columns = NIL;
 
   // For a plan's custom_private list.
   [[nodiscard]] List* encode_fields() const;

@@ -46,6 +46,7 @@ struct SegmentClaims {
   std::array<PositionSet, 2> marks;
   // The rows to lock, indexed by RowClaim::is_exclusive.
   std::array<OriginSet, 2> origins;
+  bool has_own_versions = false;
 
   [[nodiscard]] bool empty() const { return identities.empty(); }
 };
@@ -87,6 +88,7 @@ class RowClaimer {
     for (auto& [segment_id, segment, claims] : results) {
       const Conflicts conflicts = find_conflicts(table.get_locks(), segment->versions, claims);
       if (!conflicts.is_empty()) decide_claims(claims, conflicts);
+      claims.has_own_versions = segment->versions.get_owner() == transaction_.gxid;
       for (const bool flag : {false, true}) {
         table.delete_rows(transaction_, segment_id, std::move(claims.marks[flag]), flag);
         table.get_locks().add_locks(transaction_.gxid, transaction_.subtransaction_id,
@@ -98,6 +100,7 @@ class RowClaimer {
       for (const auto& [claim_index, outcome, origin] : result.matches.decisions) {
         claims_[claim_index].outcome = outcome;
         claims_[claim_index].origin = origin;
+        claims_[claim_index].is_own_version = result.matches.has_own_versions;
       }
     }
   }

@@ -16,7 +16,7 @@ constexpr size_t kRequestBytes = size_t{4} << 20;
 
 class ClaimTransform final : public Transform {
  public:
-  // `selector` sees the input columns followed by the outcome and the origin.
+  // `selector` sees the input columns followed by the outcome, the origin and the reference mask.
   ClaimTransform(const SliceContext& slice, const ClaimOperator& claim,
                  std::span<const ColumnId> input_columns, ColumnSelector selector)
       : environment_(slice.query.environment),
@@ -47,10 +47,11 @@ class ClaimTransform final : public Transform {
     struct ResultFields {
       int64_t* outcome;
       int64_t* origin;
+      int64_t* reference_mask;
     };
 
     std::vector<RowClaim> claims;
-    // For each claim, the values of its row in the two output columns.
+    // For each claim, the values of its row in the added output columns.
     std::vector<ResultFields> results;
   };
 
@@ -89,24 +90,27 @@ class ClaimTransform final : public Transform {
     return true;
   }
 
-  // Returns, per row, whether an update changes the value of a unique key.
-  [[nodiscard]] std::vector<bool> find_key_changes(const Batch& batch) const {
-    std::vector<bool> is_changed(batch.row_count);
-    for (const auto& [old_column_id, new_column_id] : claim_.assigned_keys) {
-      const Vector& old_values = get_column(batch, old_column_id);
-      const Vector& new_values = get_column(batch, new_column_id);
+  // Returns, per row, the get_reference_bit() of each pair of columns whose values differ.
+  [[nodiscard]] std::vector<int64_t> find_changes(
+      const Batch& batch, std::span<const std::pair<ColumnId, ColumnId>> column_pairs) const {
+    std::vector<int64_t> masks(batch.row_count);
+    for (size_t index = 0; index < column_pairs.size(); ++index) {
+      const Vector& old_values = get_column(batch, column_pairs[index].first);
+      const Vector& new_values = get_column(batch, column_pairs[index].second);
       for (uint32_t row = 0; row < batch.row_count; ++row) {
-        if (old_values.get_value(row) != new_values.get_value(row)) is_changed[row] = true;
+        if (old_values.get_value(row) != new_values.get_value(row))
+          masks[row] |= get_reference_bit(index);
       }
     }
-    return is_changed;
+    return masks;
   }
 
-  // Appends the batch's outcome and origin columns, and adds the claims that will fill them.
+  // Appends the batch's added columns, and adds the claims that will fill them.
   void collect_claims(Batch& batch, ClaimGroups& shard_claims) const {
     const Vector locators = flatten_vector(get_column(batch, claim_.locator_column));
     const Vector actions = flatten_vector(get_column(batch, claim_.action_column));
-    const std::vector<bool> is_key_changed = find_key_changes(batch);
+    const std::vector<int64_t> key_changes = find_changes(batch, claim_.assigned_keys);
+    const std::vector<int64_t> reference_changes = find_changes(batch, claim_.assigned_references);
     std::vector<uint64_t> hashes;
     if (!claim_.distribution_key.empty()) {
       hashes = hash_batch(batch, find_column_indexes(input_columns_, claim_.distribution_key));
@@ -117,7 +121,10 @@ class ClaimTransform final : public Transform {
                          .get_values<int64_t>();
     auto* origins = batch.columns.emplace_back(make_flat_vector(TypeId::kInt64, batch.row_count))
                         .get_values<int64_t>();
+    auto* masks = batch.columns.emplace_back(make_flat_vector(TypeId::kInt64, batch.row_count))
+                      .get_values<int64_t>();
     for (uint32_t row = 0; row < batch.row_count; ++row) {
+      masks[row] = kAllReferenceBits;
       outcomes[row] = actions.get_values<int64_t>()[row];
       origins[row] = kInvalidRowId;
       const auto action = static_cast<RowAction>(outcomes[row]);
@@ -137,9 +144,10 @@ class ClaimTransform final : public Transform {
                               .action = action,
                               .is_exclusive = claim_.is_exclusive || action == RowAction::kDelete ||
                                               changes_partition || changes_shard ||
-                                              (is_update && is_key_changed[row]),
+                                              (is_update && key_changes[row] != 0),
                               .is_moved = changes_partition || changes_shard});
-      shard.results.push_back({&outcomes[row], &origins[row]});
+      if (!changes_partition) masks[row] = reference_changes[row];
+      shard.results.push_back({&outcomes[row], &origins[row], &masks[row]});
     }
   }
 
@@ -153,6 +161,7 @@ class ClaimTransform final : public Transform {
       for (size_t index = 0; index < shard.claims.size(); ++index) {
         const RowClaim& claim = shard.claims[index];
         *shard.results[index].outcome = static_cast<int64_t>(claim.outcome);
+        if (claim.is_own_version) *shard.results[index].reference_mask = kAllReferenceBits;
         if (claim.is_moved || claim.origin == kInvalidRowId) continue;
         *shard.results[index].origin = make_row_locator(shard_id, claim.origin);
       }
@@ -192,7 +201,8 @@ class RowClaiming final : public PhysicalOperator {
     add_transform(*pipeline, slice_.get_counters(node_), [this] {
       const auto& claim = std::get<ClaimOperator>(node_.operation);
       std::vector<ColumnId> columns = input_columns_;
-      columns.insert(columns.end(), {claim.outcome_column, claim.origin_column});
+      columns.insert(columns.end(),
+                     {claim.outcome_column, claim.origin_column, claim.reference_mask_column});
       return std::make_unique<ClaimTransform>(slice_, claim, input_columns_,
                                               ColumnSelector(columns, output_columns_));
     });

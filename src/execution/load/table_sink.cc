@@ -1,6 +1,7 @@
 #include "execution/load/table_sink.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -52,15 +53,17 @@ struct RowCollector {
 // Removes most repetitions from the values of a foreign key.
 class KeyDeduplicator {
  public:
-  // Returns the columns at `column_indexes` of the rows whose values were not returned recently.
-  Batch select_new_keys(const Batch& rows, std::span<const uint32_t> column_indexes) {
+  // Returns the columns at `column_indexes` of the rows that pass `needs_check`, and whose values
+  // were not returned recently.
+  Batch select_new_keys(const Batch& rows, std::span<const uint32_t> column_indexes,
+                        absl::FunctionRef<bool(uint32_t)> needs_check) {
     constexpr size_t kMaxKeyCount = size_t{1} << 16;
     if (integers_.size() + serialized_keys_.size() > kMaxKeyCount) *this = {};
     Batch keys{.row_count = rows.row_count};
     for (const uint32_t index : column_indexes) keys.columns.push_back(rows.columns.at(index));
     std::vector<uint32_t> new_rows;
     for (uint32_t row = 0; row < keys.row_count; ++row) {
-      if (insert_key(keys, row)) new_rows.push_back(row);
+      if (needs_check(row) && insert_key(keys, row)) new_rows.push_back(row);
     }
     return select_rows(keys, new_rows);
   }
@@ -97,6 +100,8 @@ class TableSink final : public PipelineWriter {
     if (const auto& claimed = write.claimed_input) {
       outcome_index_ = find_column_index(context.input_columns, claimed->outcome_column);
       origin_index_ = find_column_index(context.input_columns, claimed->origin_column);
+      if (claimed->reference_mask_column)
+        mask_index_ = find_column_index(context.input_columns, *claimed->reference_mask_column);
       deferred_ = {{context.input_columns, claimed->deferred_columns}};
       changed_ = {{context.input_columns, claimed->changed_columns}};
     }
@@ -140,6 +145,7 @@ class TableSink final : public PipelineWriter {
   void split_claimed_rows(const Batch& batch) {
     const Vector outcomes = flatten_vector(batch.columns[outcome_index_]);
     const Vector origins = flatten_vector(batch.columns[origin_index_]);
+    const Vector masks = mask_index_ ? flatten_vector(batch.columns[*mask_index_]) : Vector{};
     const bool reports_changes = !write_.claimed_input->changed_columns.empty();
     std::array<uint64_t, kRowActionCount> row_counts{};
     std::vector<uint32_t> written_rows;
@@ -153,6 +159,7 @@ class TableSink final : public PipelineWriter {
       if (has_new_version(outcome) && !write_.columns.empty()) {
         written_rows.push_back(row);
         origins_.push_back(origins.get_values<int64_t>()[row]);
+        if (mask_index_) reference_masks_.push_back(masks.get_values<int64_t>()[row]);
       }
     }
     for (size_t index = 0; index < row_counts.size(); ++index) {
@@ -180,12 +187,31 @@ class TableSink final : public PipelineWriter {
     pending_->reports.push_back(std::move(payload));
   }
 
-  void report_foreign_keys(const Batch& rows) {
+  // Returns the bits of a reference mask for which the foreign key must be checked.
+  [[nodiscard]] int64_t compute_key_bits(std::span<const uint32_t> column_indexes) const {
+    int64_t bits = kNewRowReferenceBit;
+    if (!write_.claimed_input) return bits;
+    const std::vector<ColumnId>& assigned_columns = write_.claimed_input->assigned_references;
+    for (const uint32_t column_index : column_indexes) {
+      for (size_t index = 0; index < assigned_columns.size(); ++index) {
+        if (assigned_columns[index] == write_.columns.at(column_index))
+          bits |= get_reference_bit(index);
+      }
+    }
+    return bits;
+  }
+
+  void report_foreign_keys(const Batch& rows, std::span<const int64_t> masks) {
     WriteReport report;
     deduplicators_.resize(write_.foreign_keys.size());
     for (size_t index = 0; index < deduplicators_.size(); ++index) {
-      encode_batch(deduplicators_[index].select_new_keys(rows, write_.foreign_keys[index]),
-                   report.foreign_key_values.emplace_back());
+      const int64_t bits = compute_key_bits(write_.foreign_keys[index]);
+      const auto needs_check = [&](uint32_t row) {
+        return masks.empty() || (masks[row] & bits) != 0;
+      };
+      encode_batch(
+          deduplicators_[index].select_new_keys(rows, write_.foreign_keys[index], needs_check),
+          report.foreign_key_values.emplace_back());
     }
     queue_report(std::move(report));
   }
@@ -193,11 +219,12 @@ class TableSink final : public PipelineWriter {
   void submit_rows() {
     Batch rows = written_.buffer.take_rows();
     const std::vector<int64_t> origins = std::exchange(origins_, {});
+    const std::vector<int64_t> masks = std::exchange(reference_masks_, {});
     // A cast between types with one representation leaves the vector's own type.
     for (size_t index = 0; index < rows.columns.size(); ++index) {
       rows.columns[index].type_id = write_.schema.columns[index].type.id;
     }
-    if (!write_.foreign_keys.empty()) report_foreign_keys(rows);
+    if (!write_.foreign_keys.empty()) report_foreign_keys(rows, masks);
     if (!violations_.find_rows(rows).empty()) {
       std::string bytes;
       encode_batch(rows, bytes);
@@ -284,6 +311,8 @@ class TableSink final : public PipelineWriter {
   std::vector<KeyDeduplicator> deduplicators_;
   // The remaining members up to `changed_` serve a ClaimedInput.
   std::vector<int64_t> origins_;
+  std::vector<int64_t> reference_masks_;
+  std::optional<size_t> mask_index_;
   size_t outcome_index_ = 0;
   size_t origin_index_ = 0;
   RowCollector deferred_{{{}, {}}};

@@ -21,6 +21,8 @@ class TableWrite final : public PhysicalOperator {
     add_columns(input_columns, write_.columns);
     if (const auto& claimed = write_.claimed_input) {
       add_columns(input_columns, {{claimed->outcome_column, claimed->origin_column}});
+      if (claimed->reference_mask_column)
+        add_columns(input_columns, {&*claimed->reference_mask_column, 1});
       add_columns(input_columns, claimed->deferred_columns);
       add_columns(input_columns, claimed->changed_columns);
     }

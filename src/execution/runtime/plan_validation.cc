@@ -195,13 +195,16 @@ class NodeValidator {
     require(processes_.front() != kCoordinatorIndex, "a claim is in the session");
     check_columns(claim.distribution_key);
     for (const auto& [old_key, new_key] : claim.assigned_keys) check_columns({{old_key, new_key}});
+    for (const auto& [old_value, new_value] : claim.assigned_references)
+      check_columns({{old_value, new_value}});
     check_integer_columns({claim.locator_column, claim.action_column});
-    define_columns({{claim.outcome_column, claim.origin_column}});
+    define_columns({{claim.outcome_column, claim.origin_column, claim.reference_mask_column}});
   }
   void check_operator(const WriteOperator& write) {
     check_child_count(1);
     if (const auto& claimed = write.claimed_input) {
       check_integer_columns({claimed->outcome_column, claimed->origin_column});
+      if (claimed->reference_mask_column) check_integer_columns({*claimed->reference_mask_column});
       check_columns(claimed->deferred_columns);
       check_columns(claimed->changed_columns);
     }
