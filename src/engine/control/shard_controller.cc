@@ -82,7 +82,12 @@ void ShardController::run_step(ControlTime now) {
     update_targets();
     std::vector<const Shard*> shards = list_shards(editor_.get_next().map);
     std::erase_if(cut_links_, [&](const auto& link) {
-      return link.first >= options_.nodes.size() ||
+      // Of two nodes, one regains a replica only over the repaired link, before a probe shows that.
+      const bool is_applied =
+          active_nodes_.size() == 2 && std::ranges::all_of(shards, [](const Shard* shard) {
+            return shard->replicas.size() == 1;
+          });
+      return is_applied || link.first >= options_.nodes.size() ||
              !monitor_.get_node(link.first).connection.is_partition_suspected;
     });
     for (const Shard* shard : shards) {
@@ -273,6 +278,14 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
                cut_links_.contains({replica.node_index, shard.get_leader_node()}) &&
                monitor_.try_confirm_removal(shard.id, replica, shard.replicas[0])) {
       remove_replica(shard, replica.node_index, "the node is cut off from the leader");
+    } else if (active_nodes_.size() == 2 && node.connection.is_partitioned) {
+      // Two nodes allow no eviction, and each shard's first write would wait for the same link.
+      remove_if_other("the node is cut off from another one", [&](ReplicaLocation other) {
+        return cut_links_.contains({replica.node_index, other.node_index}) &&
+               is_healthy(shard.id, other) &&
+               !monitor_.get_node(other.node_index).connection.is_partition_suspected &&
+               monitor_.try_confirm_removal(shard.id, replica, other);
+      });
     }
   }
 }

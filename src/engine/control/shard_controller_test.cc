@@ -346,6 +346,24 @@ TEST(ShardControllerTest, PartitionedNodesAreEvictedTogetherAndReturnSoon) {
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, OneMissingVoteAppliesToAllShardsOfTwoPartitionedNodes) {
+  ModelCluster cluster(2, 2);
+  const auto set_partitioned = [&](bool is_partitioned) {
+    NodeConnection& connection = cluster.nodes[0].connection;
+    connection.is_partitioned = connection.is_partition_suspected = is_partitioned;
+  };
+  set_partitioned(true);
+  cluster.run_with_all_copies(5s);
+
+  const Shard shard = cluster.layout.map.shards[0];
+  cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+  for (int step = 0; step < 30 && cluster.count_replicas(0) > 0; ++step) cluster.run_for(100ms);
+  EXPECT_EQ(cluster.count_replicas(0), 0);
+  set_partitioned(false);
+  cluster.run_for(25s);
+  cluster.expect_balanced();
+}
+
 TEST(ShardControllerTest, SlowNetworkVerdictFromACatchUpEvictsNoNode) {
   ModelCluster cluster(8, 2);
   cluster.stop_node(3);
