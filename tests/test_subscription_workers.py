@@ -77,6 +77,31 @@ def test_initial_copy_blocks_cleanup(cluster):
     wait_until(lambda: cluster.execute("TABLE events") == [(1,)])
 
 
+def test_restarted_worker_confirms_no_commit_that_the_nodes_lack(start_cluster):
+    settings = {"wal_level": "logical", "max_wal_senders": 10, "mpp.peer_timeout": "3s"}
+    cluster = start_cluster(1, {**settings, "wal_retrieve_retry_interval": "100ms"})
+    cluster.execute("CREATE DATABASE source")
+    publisher = connect_publisher(cluster)
+    publisher.execute("CREATE TABLE events (id int)")
+    cluster.execute("CREATE TABLE events (id int)")
+    create_subscription(cluster, "copy_data = false")
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
+    publisher.execute("INSERT INTO events VALUES (1)")
+    cluster.coordinator.wait_for_fault("commit_after_decision")
+    cluster.data_nodes[0].kill()
+    wait_until(lambda: cluster.fetch_value("SELECT state FROM mpp.nodes") == "down")
+    position = cluster.fetch_value("SELECT remote_lsn FROM pg_replication_origin_status")
+    cluster.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_subscription")
+    cluster.coordinator.disarm_fault("commit_after_decision")
+    confirmation = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{position}'"
+    refusal = "ERROR:  a commit needs half of the data nodes"
+    wait_until(lambda: refusal in cluster.coordinator.read_log() or cluster.execute(confirmation))
+    assert not cluster.execute(confirmation)
+    cluster.start()
+    wait_until(lambda: cluster.execute(confirmation))
+    assert cluster.execute("TABLE events") == [(1,)]
+
+
 def test_slot_snapshot_too_old(cluster):
     exporter = cluster.connect(replication="database")
     result = exporter.pgconn.exec_(

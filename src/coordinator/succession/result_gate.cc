@@ -183,8 +183,8 @@ void prepare_subscription_commit() {
   static bool has_checked_origin = false;
   if (has_checked_origin || replorigin_session_origin == InvalidRepOriginId) return;
   call_cpp([] {
-    require_replicated(GetFlushRecPtr(nullptr));
     require_current_history();
+    store_earlier_commits();
   });
   has_checked_origin = true;
 }

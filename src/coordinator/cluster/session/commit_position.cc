@@ -8,6 +8,7 @@
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/settings.h"
 
@@ -155,6 +156,19 @@ void require_commit_quorum() {
     return;
   throw Error(sqlstate::kConnectionFailure, describe_missing_quorum(), {},
               "Start the nodes. If they are lost, run \"mppctl start --force\".");
+}
+
+void store_earlier_commits() {
+  require_commit_quorum();
+  // The end of the flushed WAL can be within a record, where no recovery would end.
+  const uint64_t position = insert_empty_wal_record();
+  call_postgres([&] { XLogFlush(position); });
+  require_replicated(position);
+  // As in a commit, the wait tests for interrupts itself. An error resets the counter.
+  HOLD_INTERRUPTS();
+  const bool is_stored = PositionRequests(position, {}).await_quorum();
+  RESUME_INTERRUPTS();
+  if (!is_stored) throw Error(sqlstate::kConnectionFailure, describe_missing_quorum());
 }
 
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept {

@@ -14,6 +14,10 @@ namespace mpp {
 // for mpp.peer_timeout, or PostgresError.
 void require_commit_quorum();
 
+// For a subscription's worker. Returns when all earlier commits are as safe as acknowledged ones.
+// Throws Error or PostgresError.
+void store_earlier_commits();
+
 // For the end of a transaction. Waits until enough nodes have flushed `position`, the end of a
 // commit record. `participants` are asked first. If too few nodes remain, it waits for their
 // return. After mpp.peer_timeout, a cancel request, has_commit_timed_out() or the client's exit
