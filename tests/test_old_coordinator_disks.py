@@ -337,7 +337,7 @@ def test_old_standby_is_not_elected_with_the_wal_of_an_old_coordinator(hosts):
     start_with_disk(hosts, coordinator, current_disk)
     wait_for_sessions(hosts)
     hosts.run("detach-standby", coordinator)
-    assert wait_until(lambda: hosts.execute(NOTES), ignored_errors=(psycopg.Error,)) == [(1,)]
+    assert hosts.execute(NOTES) == [(1,)]
 
 
 def test_standby_that_has_followed_an_old_disk_does_not_stop_the_current_one(hosts):

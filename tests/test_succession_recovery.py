@@ -230,7 +230,7 @@ def test_standby_is_attached_without_alter_system(start_cluster):
     assert cluster.fetch_value("SELECT state FROM mpp.standby") == "attached"
 
 
-def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
+def restore_standby_without_wal(hosts):
     old_disk = hosts.standby.copy_disk()
     oldest_file = "SELECT min(name) FROM pg_ls_waldir()"
     ((needed_file,),) = hosts.execute("SELECT pg_walfile_name(pg_current_wal_lsn())")
@@ -243,6 +243,25 @@ def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
     wait_until(remove_wal)
     expected_rows = hosts.execute("TABLE notes")
     hosts.standby.restore_disk(old_disk)
+    return expected_rows
+
+
+def test_standby_whose_wal_is_gone_is_not_detached_beside_a_refused_node(hosts):
+    hosts.set_data_nodes(3, drained_index=1)
+    hosts.run("resize", hosts.coordinator)
+    drained = hosts.data_nodes[1]
+    foreign_disk = hosts.data_nodes[0].copy_disk()
+    (foreign_disk / "postmaster.pid").unlink()
+    drained.restore_disk(foreign_disk)
+    hosts.run("start", drained, "--timeout=10", check=False)
+    wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'refused'"))
+    restore_standby_without_wal(hosts)
+    assert "needs WAL" in hosts.run("start", hosts.standby).stderr
+    assert hosts.execute("SELECT state FROM mpp.standby") != [("detached",)]
+
+
+def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
+    expected_rows = restore_standby_without_wal(hosts)
     hosts.data_nodes[0].kill()
     wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
     assert (
@@ -251,10 +270,12 @@ def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
     )
     hosts.run("start", hosts.data_nodes[0], "--timeout=10", check=False)
 
-    # On a busy machine, the check of one start can time out.
-    wait_until(lambda: "synchronous standby" in hosts.run("start", hosts.standby).stdout)
+    wait_until(lambda: hosts.execute("SELECT bool_and(state = 'up') FROM mpp.nodes") == [(True,)])
+    assert "synchronous standby" in hosts.run("start", hosts.standby).stdout
     hosts.wait_for_attachment()
+    # The standby raises 08006 until it has heard of the coordinator's position.
     rows = wait_until(
-        lambda: hosts.execute("TABLE notes", hosts.standby), ignored_errors=(psycopg.Error,)
+        lambda: hosts.execute("TABLE notes", hosts.standby),
+        ignored_errors=(psycopg.errors.ConnectionFailure,),
     )
     assert rows == expected_rows

@@ -317,6 +317,24 @@ def test_database_settings_do_not_affect_the_update(upgraded):
 
 
 @pytest.mark.previous_release
+def test_closed_database_blocks_restore(upgraded):
+    start_previous_release(upgraded, "--standby")
+    upgraded.execute("CREATE DATABASE closed ALLOW_CONNECTIONS false")
+    run_previous_mppctl(upgraded, "stop")
+    result = run_mppctl("start", "--dir", upgraded.directory, check=False)
+    assert result.returncode == 1
+    assert '"closed" is not currently accepting' in result.stderr
+    upgraded.execute("ALTER DATABASE closed ALLOW_CONNECTIONS true")
+    upgraded.start()
+    query = "SELECT installed_version = default_version FROM pg_available_extensions"
+    with upgraded.connect(dbname="closed") as session:
+        assert session.execute(f"{query} WHERE name = 'pg_mpp'").fetchone() == (True,)
+    upgraded.execute("ALTER DATABASE closed ALLOW_CONNECTIONS false")
+    run_mppctl("promote", "--dir", upgraded.directory)
+    run_mppctl("start", "--dir", upgraded.directory)
+
+
+@pytest.mark.previous_release
 def test_upgrade_restores_revoked_view(upgraded):
     start_previous_release(upgraded)
     upgraded.execute(

@@ -322,6 +322,24 @@ std::string wait_for_nodes_after_election(Connection& connection, const Server& 
   return problems;
 }
 
+// The winner of an election may still need the data nodes' confirmation of its disk. That can
+// take more nodes than the election, which stands regardless.
+void wait_until_serving(Connection& connection, const Server& server, Clock::time_point deadline) {
+  std::string last_error;
+  const auto try_query = [&] {
+    try {
+      connection.execute_statement("SELECT FROM pg_database");
+      return true;
+    } catch (const std::runtime_error& error) {
+      last_error = error.what();
+      return false;
+    }
+  };
+  if (wait_until(try_query, std::min(deadline, Clock::now() + kNodeWaitTimeout))) return;
+  fmt::print(stderr, "mppctl: warning: node \"{}\" answers no query yet: {}\n",
+             server.get_node().name, last_error);
+}
+
 // Returns a session of the running standby, once nothing but the election delays its promotion.
 Connection connect_for_promotion(const ClusterConfig& config, const fs::path& directory,
                                  const Options& options, const Server& server) {
@@ -563,6 +581,7 @@ void promote_standby(const Options& options) {
   const std::string problems = wait_for_nodes_after_election(connection, server, deadline);
   if (partner.has_data_directory())
     write_file(partner.get_data_directory() / mpp::kSupersededFileName, "");
+  wait_until_serving(connection, server, deadline);
   fmt::print("Node \"{}\" is the coordinator, at host {} port {}. It has no standby.\n{}", name,
              server.get_node().host, server.get_node().port, problems);
 }
@@ -605,8 +624,9 @@ void detach_standby(const Options& options) {
     discard_attachment();
   }
   drop_replication_slot(connection, context.deadline);
-  fmt::print("Node \"{}\" commits without a standby.\n{}", server.get_node().name,
-             wait_for_nodes_after_election(connection, server, context.deadline));
+  const std::string problems = wait_for_nodes_after_election(connection, server, context.deadline);
+  wait_until_serving(connection, server, context.deadline);
+  fmt::print("Node \"{}\" commits without a standby.\n{}", server.get_node().name, problems);
 }
 
 void attach_standby(const Options& options) {

@@ -8,19 +8,23 @@
 namespace mppctl {
 namespace {
 
-constexpr int kConnectTimeoutSeconds = 1;
-constexpr std::chrono::seconds kLocalReplayTimeout{5};
+constexpr int kConnectTimeoutSeconds = 5;
 
 // A file's name begins with eight digits of its timeline.
 constexpr char kOldestSegmentQuery[] =
     "SELECT min(substr(name, 9) COLLATE \"C\") FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'";
 
-bool has_wal_gap(Connection& standby, Connection& coordinator) {
+bool has_wal_gap(Connection& standby, Connection& coordinator, Clock::time_point deadline) {
   // A standby requests a stream once it has replayed its own files.
-  const auto has_requested_stream = [&] {
-    return standby.fetch_value("SELECT pg_last_wal_receive_lsn() IS NOT NULL") == "t";
+  std::string has_requested_stream;
+  const auto has_local_replay_ended = [&] {
+    has_requested_stream = standby.fetch_value(
+        "SELECT CASE WHEN NOT pg_is_in_recovery() THEN false "
+        "WHEN pg_last_wal_receive_lsn() IS NOT NULL THEN true "
+        "WHEN pg_is_wal_replay_paused() THEN false END");
+    return !has_requested_stream.empty();
   };
-  if (!wait_until(has_requested_stream, Clock::now() + kLocalReplayTimeout)) return false;
+  if (!wait_until(has_local_replay_ended, deadline) || has_requested_stream != "t") return false;
   // Both positions increase, so this order cannot show a gap that does not exist.
   const std::string oldest_segment = coordinator.fetch_value(kOldestSegmentQuery);
   const std::string position =
@@ -29,10 +33,24 @@ bool has_wal_gap(Connection& standby, Connection& coordinator) {
          oldest_segment;
 }
 
+// A node that is down may be the only one to know that the standby has the current disk. A refused
+// node, even a drained one, would stop the copy only after the standby's detachment.
+bool do_nodes_accept_coordinator(Connection& coordinator, Clock::time_point deadline) {
+  std::vector<std::vector<std::string>> states;
+  const auto are_all_contacted = [&] {
+    states = coordinator.execute_statement(
+        "SELECT DISTINCT state FROM mpp.nodes "
+        "WHERE state = 'refused' OR (state <> 'up' AND NOT is_drained)");
+    return states.size() != 1 || states[0][0] != "connecting";
+  };
+  return wait_until(are_all_contacted, deadline) && states.empty();
+}
+
 }  // namespace
 
 std::optional<Server> find_standby_with_wal_gap(const ClusterConfig& config,
-                                                const std::vector<Server>& servers) {
+                                                const std::vector<Server>& servers,
+                                                Clock::time_point deadline) {
   const auto server = std::ranges::find_if(servers, [](const Server& candidate) {
     return candidate.get_node().is_coordinator() && is_replica(candidate);
   });
@@ -41,12 +59,12 @@ std::optional<Server> find_standby_with_wal_gap(const ClusterConfig& config,
     Connection coordinator =
         connect_to_node(config, *config.find_partner(server->get_node()), kConnectTimeoutSeconds);
     Connection standby = connect_to_node(config, server->get_node(), kConnectTimeoutSeconds);
-    // A node that is down may be the only one to know that the standby has the current disk.
-    if (has_wal_gap(standby, coordinator) &&
-        coordinator.fetch_value(
-            "SELECT bool_and(state = 'up' OR is_drained AND state <> 'refused') FROM mpp.nodes") ==
-            "t")
-      return *server;
+    if (!has_wal_gap(standby, coordinator, deadline)) return std::nullopt;
+    if (do_nodes_accept_coordinator(coordinator, deadline)) return *server;
+    fmt::print(stderr,
+               "mppctl: warning: standby \"{}\" needs WAL that its coordinator has removed; repeat "
+               "the start when no data node is down or refused\n",
+               server->get_node().name);
   } catch (const std::runtime_error&) {
     // The next start repeats the check.
   }

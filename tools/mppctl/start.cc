@@ -295,7 +295,8 @@ void start_cluster(const Options& options) {
                   [&](size_t index) { install_extension(servers[index], config, context); });
   if (standby) {
     create_standby(config, *standby, context, options.is_forced);
-  } else if (const std::optional<Server> outdated = find_standby_with_wal_gap(config, servers)) {
+  } else if (const std::optional<Server> outdated =
+                 find_standby_with_wal_gap(config, servers, context.deadline)) {
     create_standby(config, *outdated, context, false);
   }
   if (finish_upgrade(config, directory, options, context))

@@ -289,7 +289,8 @@ void install_extension(const Server& server, const ClusterConfig& config,
     // A coordinator returns no result until its standby has connected, or is detached.
     Connection probe = connect_to_node(config, server.get_node());
     execute_until_deadline(probe, "SELECT FROM pg_database", context.deadline);
-    visit_databases(config, server.get_node(), !version->empty(), [&](Connection& connection) {
+    // A pending upgrade from format version 1 needs all databases, and checks that itself.
+    visit_databases(config, server.get_node(), true, [&](Connection& connection) {
       update_extension(connection, context.deadline);
     });
   } else {
