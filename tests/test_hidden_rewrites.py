@@ -155,7 +155,9 @@ def test_attachment_keeps_the_pending_checks_of_new_rows(oracle, later_statement
 
 def test_attached_table_is_not_rewritten_while_in_use(connection):
     create_attachable_table(connection)
-    connection.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part")
+    connection.execute("""BEGIN;
+        DECLARE reader CURSOR FOR TABLE part;
+        DECLARE parts CURSOR FOR TABLE part FOR UPDATE""")
     with pytest.raises(psycopg.errors.ObjectInUse):
         connection.execute(ATTACHMENT)
 
@@ -591,9 +593,59 @@ def test_later_key_to_an_unlogged_table_in_use(start_cluster):
     assert cluster.execute("SELECT nextval('s3.b_n_seq') > 1") == [(True,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite refuses every open scan")
-def test_attachment_adds_a_key_beside_a_cursor(oracle):
+@pytest.mark.parametrize("pushdown", ["on", "off"])
+def test_attachment_adds_a_key_beside_a_cursor(connection, oracle, pushdown):
     create_attachable_table(oracle)
-    oracle.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part")
+    oracle.execute("INSERT INTO part SELECT n, 1 FROM generate_series(101, 50000) n")
+    connection.execute(f"SET mpp.enable_query_pushdown = {pushdown}")
+    queries = [
+        "TABLE part",
+        "SELECT id FROM part WHERE id = 7",
+        "SELECT count(*) FROM part a JOIN part b USING (id, year)",
+        "SELECT id FROM part TABLESAMPLE BERNOULLI (100)",
+        "SELECT (SELECT year FROM part WHERE id = n + 0 * random()) FROM generate_series(1, 3) n",
+    ]
+    oracle.execute("BEGIN; DELETE FROM part WHERE id = 9")
+    for index, query in enumerate(queries):
+        oracle.execute(f"""
+            DECLARE unstarted{index} CURSOR WITH HOLD FOR {query};
+            DECLARE started{index} SCROLL CURSOR FOR {query};
+            MOVE 1 IN started{index}""")
+    oracle.execute(f"SAVEPOINT s; {ATTACHMENT}; ROLLBACK TO s; {ATTACHMENT}; DELETE FROM whole")
+    for index in range(len(queries)):
+        oracle.execute(f"MOVE ALL IN started{index}")
+        oracle.assert_same_result(f"FETCH BACKWARD ALL started{index}")
+    oracle.execute("COMMIT")
+    for index in range(len(queries)):
+        oracle.assert_same_result(f"FETCH ALL unstarted{index}")
+
+
+def test_cursor_on_a_replaced_storage_names_no_current_row(connection):
+    create_attachable_table(connection)
+    connection.execute(f"""BEGIN;
+        SET mpp.enable_query_pushdown = off;
+        DECLARE parts CURSOR FOR SELECT id FROM part TABLESAMPLE BERNOULLI (100);
+        MOVE 50 IN parts;
+        {ATTACHMENT}""")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("DELETE FROM part WHERE CURRENT OF parts")
+
+
+def test_failed_cursor_does_not_hide_a_locking_one(connection):
+    create_attachable_table(connection)
+    connection.execute("BEGIN; DECLARE failing CURSOR FOR SELECT id / (id - id) FROM part")
+    with pytest.raises(psycopg.errors.DivisionByZero), connection.transaction():
+        connection.execute("FETCH failing")
+    connection.execute("DECLARE parts CURSOR FOR TABLE part FOR UPDATE")
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        connection.execute(ATTACHMENT)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it would lock rows of the old storage"
+)
+def test_attachment_adds_a_key_beside_a_locking_cursor(oracle):
+    create_attachable_table(oracle)
+    oracle.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part FOR UPDATE")
     oracle.assert_same_result(ATTACHMENT)
     oracle.assert_same_result("FETCH ALL parts")

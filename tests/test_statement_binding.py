@@ -1,9 +1,7 @@
 """A statement's tables, functions and privileges are fixed when it starts, not at its first row."""
 
-import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from harness import wait_until
@@ -257,16 +255,6 @@ def test_snapshot_with_two_rows_of_one_key_keeps_both(connect):
         ("SELECT id, count(DISTINCT name) FROM people GROUP BY 1", [(1, 2), (2, 1)]),
     ]:
         assert sorted(reader.execute(query).fetchall()) == expected_rows
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of the extension reads it")
-def test_older_snapshot_does_not_see_a_new_heap_table_as_empty(connect):
-    owner, analyst = connect(), connect()
-    owner.execute("CREATE TABLE orders AS SELECT 1 AS id")
-    analyst.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-    owner.execute("ALTER TABLE orders SET ACCESS METHOD heap")
-    with contextlib.suppress(psycopg.errors.SerializationFailure):
-        assert analyst.execute("TABLE orders").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize(

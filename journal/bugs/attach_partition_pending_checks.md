@@ -11,6 +11,9 @@
   row that is yet to be inserted, and a postponed rewrite would leave the new key unenforced.
 - **Same mistake:** The event of a row that has moved between partitions belongs to their parent, so a new
   key on the partition did not notice it.
-- **Open:** An open cursor on the table gets ALTER TABLE's error 55006, where PostgreSQL has none. A locking
-  cursor would name rows of the old storage, and the rewrite cannot tell which scans hold the table open.
+- **Cursors:** An open cursor on the table got ALTER TABLE's error 55006, where PostgreSQL has none. The session
+  now lists its open queries that neither lock nor change rows. If they account for all uses of the table, the
+  rewrite proceeds, and they read the old storage. `WHERE CURRENT OF` gets 40001 while one of those is open.
+- **Open:** attach_partition_beside_locking_cursor: a cursor with `FOR UPDATE` or `FOR SHARE`, or a running statement that
+  changes rows, still gets 55006. It would have to lock the copies of rows that it has yet to read.
 - **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.

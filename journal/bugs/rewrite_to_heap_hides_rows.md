@@ -3,6 +3,9 @@
 - **Found by:** The independent review of the query fixes.
 - **Symptom:** After SET ACCESS METHOD heap, a REPEATABLE READ transaction reads no rows, and gets no 40001.
 - **Cause:** PostgreSQL reads the table, and behaves so after each of its own rewrites.
-- **Fix:** Open. It would need a record of each conversion, and a check in every scan of a heap table.
-- **Test:** The expected failure `test_older_snapshot_does_not_see_a_new_heap_table_as_empty` in
-  `tests/test_statement_binding.py`.
+- **Fix:** The start of each executor, and `COPY TO`, raise 40001 for a heap table whose row in `pg_class`, as the
+  snapshot sees it, is that of a distributed table. A table that was distributed only in between shows by a new
+  version of its label `local`. The converting transaction's own snapshot gets the error if it saw other rows.
+  This stores nothing, and costs one lookup in the system cache for each heap table of a statement.
+- **Rejected:** Freezing the copied rows would show later commits to the older snapshot.
+- **Test:** `tests/test_heap_conversions.py`.

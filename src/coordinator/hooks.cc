@@ -6,11 +6,13 @@
 
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index_checks.h"
+#include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
 #include "coordinator/access/path_restriction.h"
 #include "coordinator/access/row_prefetch.h"
 #include "coordinator/access/size_functions.h"
 #include "coordinator/access/updated_keys.h"
+#include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
@@ -139,7 +141,11 @@ void start_executor(QueryDesc* query, int flags) {
   track_statement_run(query->snapshot, [&] {
     get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
   });
-  call_cpp([&] { lock_checked_tables(*query->estate); });
+  call_cpp([&] {
+    check_conversions_are_visible(*query->estate);
+    register_open_reader(*query);
+    lock_checked_tables(*query->estate);
+  });
   redirect_stored_rows(query);
   redirect_copied_rows(query);
 }

@@ -1,57 +1,86 @@
 #include "coordinator/access/open_readers.h"
 
-#include <algorithm>
 #include <map>
-#include <span>
 
-#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/postgres_tree.h"
+#include "coordinator/query/scan_plan.h"
 
 extern "C" {
 #include "executor/executor.h"
+#include "nodes/nodeFuncs.h"
 #include "utils/resowner.h"
 }
 
 namespace mpp {
 namespace {
 
-// The owner of each executor's references to its tables.
-std::map<const EState*, ResourceOwner> owners;
+struct Reader {
+  PlanState* root;
+  // That of its references to tables.
+  ResourceOwner owner;
+};
+
+std::map<const EState*, Reader> readers;
 
 // Ends an entry when its executor's memory is freed.
 struct Registration {
-  ~Registration() { owners.erase(executor); }
+  ~Registration() { readers.erase(executor); }
   const EState* executor;
 };
 
 // After an error, an executor's memory can outlast its references.
 void remove_released_readers(ResourceReleasePhase /*phase*/, bool /*is_commit*/,
                              bool /*is_top_level*/, void* /*argument*/) {
-  std::erase_if(owners, [](const auto& entry) { return entry.second == CurrentResourceOwner; });
+  std::erase_if(readers,
+                [](const auto& entry) { return entry.second.owner == CurrentResourceOwner; });
+}
+
+// C-style code. `scans` is the address of a List.
+bool collect_query_scans(PlanState* node, void* scans) {
+  if (node == nullptr) return false;
+  if (IsA(node, CustomScanState) && as<CustomScan>(node->plan)->methods == &kQueryScanMethods)
+    *static_cast<List**>(scans) = list_append_unique_ptr(*static_cast<List**>(scans), node);
+  return planstate_tree_walker(node, collect_query_scans, scans);
+}
+
+// C-style code. The scan of a whole query opens its tables itself.
+size_t count_references(const EState& executor, PlanState* root, Relation table) {
+  size_t count = 0;
+  for (Index index = 0; index < executor.es_range_table_size; ++index)
+    count += executor.es_relations[index] == table ? 1 : 0;
+  List* scans = NIL;
+  collect_query_scans(root, static_cast<void*>(&scans));
+  foreach_ptr(PlanState, subplan, executor.es_subplanstates) {
+    collect_query_scans(subplan, static_cast<void*>(&scans));
+  }
+  foreach_ptr(PlanState, scan, scans) {
+    const auto* plan = as<CustomScan>(scan->plan);
+    foreach_oid(table_oid, get_field<List>(plan->custom_private, kRelationOidsField)) {
+      count += table_oid == table->rd_id ? 1 : 0;
+    }
+  }
+  return count;
 }
 
 }  // namespace
 
-void register_open_reader(const EState& executor) {
-  const PlannedStmt& plan = *executor.es_plannedstmt;
+void register_open_reader(const QueryDesc& query) {
+  const PlannedStmt& plan = *query.plannedstmt;
   if (plan.commandType != CMD_SELECT || plan.hasModifyingCTE || plan.rowMarks != NIL) return;
-  const bool has_distributed_table = std::ranges::any_of(
-      std::span(executor.es_relations, executor.es_range_table_size),
-      [](Relation relation) { return relation != nullptr && is_distributed_table(relation); });
-  if (!has_distributed_table) return;
   if (static bool has_callback = false; !has_callback) {
     call_postgres([] { RegisterResourceReleaseCallback(remove_released_readers, nullptr); });
     has_callback = true;
   }
-  make_in_context<Registration>(executor.es_query_cxt, &executor);
-  owners[&executor] = CurrentResourceOwner;
+  make_in_context<Registration>(query.estate->es_query_cxt, query.estate);
+  readers[query.estate] = {query.planstate, CurrentResourceOwner};
 }
 
 std::vector<Snapshot> list_reader_snapshots(Relation table) {
   std::vector<Snapshot> snapshots;
-  for (const auto& [executor, owner] : owners) {
-    for (Relation relation : std::span(executor->es_relations, executor->es_range_table_size)) {
-      if (relation == table) snapshots.push_back(executor->es_snapshot);
-    }
+  for (const auto& [executor, reader] : readers) {
+    const size_t count =
+        call_postgres([&] { return count_references(*executor, reader.root, table); });
+    snapshots.insert(snapshots.end(), count, executor->es_snapshot);
   }
   return snapshots;
 }

@@ -8,12 +8,12 @@
 
 #include "postgres/postgres_objects.h"
 
-struct EState;
+struct QueryDesc;
 
 namespace mpp {
 
 // Called when the executor has started.
-void register_open_reader(const EState& executor);
+void register_open_reader(const QueryDesc& query);
 
 // Returns a snapshot for each reference to the table that such a query holds.
 std::vector<Snapshot> list_reader_snapshots(Relation table);
