@@ -293,8 +293,20 @@ def test_chain_whose_function_reads_the_table(oracle):
     oracle.assert_same_result("UPDATE t SET id = read_value(id - 1) RETURNING *")
 
 
-def test_chain_of_keys_that_a_trigger_sets(oracle):
-    oracle.execute(f"""{PLAIN}; {ROWS};
+@pytest.mark.parametrize(
+    "row_count",
+    [
+        300,
+        pytest.param(
+            9000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a large statement keeps the lock order"
+            ),
+        ),
+    ],
+)
+def test_chain_of_keys_that_a_trigger_sets(oracle, row_count):
+    oracle.execute(f"""{PLAIN}; INSERT INTO t SELECT n, 0, n FROM generate_series(1, {row_count}) n;
         CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN new.id = new.note; RETURN new; END';
         CREATE TRIGGER set_key BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_key()""")
@@ -330,6 +342,7 @@ def create_mixed_partitions(connection, key, low_options):
 )
 def test_row_from_another_partition_takes_a_key(connection, key, low_options):
     create_mixed_partitions(connection, key, low_options)
+    connection.execute("SET enable_mergejoin = off")
     for statement, sqlstate in (
         (
             """MERGE INTO t USING (VALUES (149), (150) ORDER BY 1) s (n) ON id = n
@@ -338,6 +351,11 @@ def test_row_from_another_partition_takes_a_key(connection, key, low_options):
         ),
         ("UPDATE t SET id = id + 1 WHERE id IN (149, 150)", "23505"),
         ("UPDATE t SET id = id - 1", None),
+        (
+            """MERGE INTO t USING t s ON s.note = t.note
+            WHEN MATCHED THEN UPDATE SET id = (SELECT t.id - 1)""",
+            None,
+        ),
     ):
         outcome = capture_outcome(connection, statement)
         assert sorted(connection.execute("TABLE copies")) == sorted(connection.execute("TABLE t"))

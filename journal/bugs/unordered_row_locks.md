@@ -9,4 +9,7 @@
   SET expressions, and an upsert's scans are sorted by its key. Cost: a locking cursor reads its table at
   the first fetch.
 - **Open:** A join with a volatile condition or subquery locks in the order of its plan, as in PostgreSQL.
+  Moving the condition above a sort would cover only the top join, and locking all candidates first would wait
+  for rows that PostgreSQL does not lock. For the same reason, an UPDATE that assigns a key and has a volatile
+  condition locks in the order of that key, without which a chain of keys gets 23505 every time.
 - **Test:** `tests/test_row_read_ahead.py`.

@@ -10,7 +10,7 @@
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
-#include "nodes/execnodes.h"
+#include "executor/executor.h"
 }
 
 namespace mpp {
@@ -140,6 +140,11 @@ std::vector<PlanState*> list_children(PlanState* node) {
   std::vector<PlanState*> children = {outerPlanState(node), innerPlanState(node)};
   std::erase(children, nullptr);
   return children;
+}
+
+bool is_table_append(const AppendState& append) {
+  const int parent_index = bms_next_member(as<Append>(append.ps.plan)->apprelids, -1);
+  return parent_index > 0 && exec_rt_fetch(parent_index, append.ps.state)->rtekind == RTE_RELATION;
 }
 
 Effect find_source_effect(PlanState* node) {

@@ -7,6 +7,7 @@
 
 #include "coordinator/query/side_effects.h"
 
+struct AppendState;
 struct ModifyTableState;
 struct PlanState;
 struct RelationData;
@@ -15,6 +16,10 @@ namespace mpp {
 
 // Excludes subplans.
 std::vector<PlanState*> list_children(PlanState* node);
+
+// Returns whether the children scan the partitions or descendants of one table, as opposed to the
+// branches of a UNION ALL.
+bool is_table_append(const AppendState& append);
 
 // Returns the effect of computing the input of `node`, which is a ModifyTable or LockRows node.
 // Includes all subplans of the statement.

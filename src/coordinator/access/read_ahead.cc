@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 
+#include "coordinator/access/plan_effects.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/source_order.h"
@@ -38,8 +39,11 @@ bool has_arrival_order(PlanState* node, bool needs_partial_order) {
       return is_distributed_table(castNode(SeqScanState, node)->ss.ss_currentRelation);
     case T_AppendState: {
       const AppendState* append = castNode(AppendState, node);
+      const std::span children(append->appendplans, append->as_nplans);
+      // A heap partition does not give its table an order.
       return !needs_partial_order &&
-             std::ranges::all_of(std::span(append->appendplans, append->as_nplans), is_unordered);
+             (std::ranges::all_of(children, is_unordered) ||
+              (is_table_append(*append) && std::ranges::any_of(children, is_unordered)));
     }
     case T_SubqueryScanState:
       return is_unordered(castNode(SubqueryScanState, node)->subplan);

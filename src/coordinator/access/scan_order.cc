@@ -226,9 +226,7 @@ void sort_partitions(AppendState* append) {
     return is_unordered_scan(node) && as<ScanState>(node)->ss_currentRelation != nullptr;
   };
   // The branches of a UNION ALL keep their order.
-  const int parent_index = bms_next_member(as<Append>(append->ps.plan)->apprelids, -1);
-  if (!append->as_valid_subplans_identified || parent_index <= 0 ||
-      exec_rt_fetch(parent_index, append->ps.state)->rtekind != RTE_RELATION ||
+  if (!append->as_valid_subplans_identified || !is_table_append(*append) ||
       !std::ranges::all_of(children, is_table_scan)) {
     return;
   }
