@@ -1,6 +1,7 @@
 """An expression that takes minutes for one row blocks no other query, and ends with its own."""
 
 import contextlib
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -104,6 +105,22 @@ def test_uninterruptible_call_blocks_queries(cluster, condition, copy_count):
     assert connection.execute(
         "SELECT jsonb_build_object('id', id) ? 'id' FROM items"
     ).fetchall() == [(True,)]
+
+
+def test_cancelled_searches_do_not_accumulate(cluster):
+    cluster.execute(f"CREATE TABLE documents AS SELECT {RANDOM_LETTERS} AS body")
+    connection = cluster.connect(options="-c statement_timeout=300ms")
+    query = f"SELECT count(*) FROM documents WHERE repeat(body, 30) ~ '{SLOW_PATTERN}'"
+    for _ in range(16):
+        with contextlib.suppress(psycopg.errors.QueryCanceled):
+            connection.execute(query)
+    (pid,) = cluster.data_nodes[0].get_worker_pids("pg_mpp engine")
+    names = []
+    for path in Path(f"/proc/{pid}/task").glob("*/comm"):
+        with contextlib.suppress(OSError):
+            names.append(path.read_text())
+    # Two searches, four spare threads, and a few whose cancellation is still on its way.
+    assert 1 <= names.count("mpp executor\n") <= 10
 
 
 def test_long_search_on_the_coordinator_can_be_cancelled(start_cluster):

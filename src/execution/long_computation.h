@@ -28,7 +28,9 @@ class CancellationScope {
 void count_steps(size_t step_count);
 
 // Surrounds library calls that cannot yield and that take up to `max_step_count` steps. If that is
-// many, other queries run on another thread meanwhile. The caller must hold no mutex.
+// many, other queries run on another thread meanwhile. The constructor then waits while too many
+// such calls of cancelled queries still run, and throws if its own query is cancelled. The caller
+// must hold no mutex.
 class UninterruptibleScope {
  public:
   explicit UninterruptibleScope(size_t max_step_count);

@@ -4,7 +4,12 @@
 // waits, while the ExecutorPool runs other queries on another thread. The caller must hold no
 // mutex. On a thread that is not running a job of a pool, nothing here has an effect.
 
+#include <cstddef>
+
 namespace mpp {
+
+// Returns the number of jobs that the caller's pool runs at once, or 0 outside of a pool.
+size_t get_pool_thread_count();
 
 // If the job's time slice has ended, waits until the job is chosen again.
 void yield_time_slice();

@@ -167,6 +167,11 @@ void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
   --suspended_worker_count_;
 }
 
+size_t get_pool_thread_count() {
+  const ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
+  return worker == nullptr ? 0 : worker->pool.thread_count_;
+}
+
 void yield_time_slice() {
   ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
   if (worker == nullptr || TaskClock::now() < worker->slice_start + kTimeSlice) return;

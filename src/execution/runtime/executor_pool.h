@@ -40,6 +40,7 @@ class ExecutorPool {
 
  private:
   friend class BlockingScope;
+  friend size_t get_pool_thread_count();
   friend void yield_time_slice();
 
   struct Worker {
