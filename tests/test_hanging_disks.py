@@ -48,3 +48,16 @@ def test_hanging_disk_fails_a_writer_but_no_cursor(start_cluster):
     wait_for_balance(cluster)
     assert reader.execute("MOVE ALL IN export").rowcount == 950000
     assert cluster.fetch_value("SELECT count(*) FROM scans WHERE id > 100") == 0
+
+
+def test_vacuum_does_not_wait_for_a_removed_node(start_cluster):
+    cluster = start_cluster(2, {"autovacuum": "off"}, has_mirrors=True)
+    node = cluster.data_nodes[0]
+    cluster.execute("CREATE TABLE scans AS SELECT generate_series(1, 100) AS id")
+    # This stops all later flushes of the node.
+    node.arm_fault("vote_before_flush", "pause")
+    insertion = run_in_background(cluster.execute, "CREATE TABLE parcels AS TABLE scans")
+    node.wait_for_fault("vote_before_flush")
+    cluster.execute("VACUUM scans")
+    node.disarm_all_faults()
+    insertion.exception()

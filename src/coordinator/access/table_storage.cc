@@ -41,7 +41,7 @@ namespace {
 // PostgreSQL's assumption for a heap of ten pages, at 32 bytes per row.
 constexpr double kDefaultRowCount = 2550;
 
-// Skips the followers that are down.
+// Skips the followers that are down, and the nodes that lose their replicas meanwhile.
 void compact_storage(const TableDescriptor& table) {
   std::map<NodeIndex, CompactStorage> requests;
   const std::shared_ptr<const ShardMap> map = get_shard_map();
@@ -51,7 +51,10 @@ void compact_storage(const TableDescriptor& table) {
         requests[node_index] = {table.schema};
     }
   }
-  request_from_nodes<EmptyReply>(requests);
+  // A node whose disk hangs stays connected after its removal.
+  request_from_nodes<EmptyReply>(requests, [](NodeIndex node_index) {
+    return has_listed_replica(*get_shard_map(), node_index);
+  });
 }
 
 void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated) {

@@ -1,0 +1,10 @@
+# VACUUM waited 30 s for a removed node whose disk hung, and then failed
+
+**Found by.** The independent test of client histories under faults, with a frozen file system.
+
+**Cause.** Since the fix of `reads_fail_in_short_disk_hang`, such a node stays connected. Only a change of a written
+shard's leader ended a wait for it, and `VACUUM` writes no shard.
+
+**Fix.** `VACUUM` skips a node that the map no longer lists. It has sent the same request to the other replicas.
+
+**Test.** `test_vacuum_does_not_wait_for_a_removed_node` in `tests/test_hanging_disks.py`.
