@@ -93,6 +93,30 @@ TEST_F(VoteServiceTest, UpdateInheritsNoKeyFromAnAbortedRowWithTheSameId) {
       next, follower.replica, schema, {row_id}, {}, encode_accounts({{7, 1}}), {row_id}})));
 }
 
+TEST_F(VoteServiceTest, WriterOfAFormerLeaderLocksNoRowWithTheSameId) {
+  TransactionContext superseded = begin();
+  superseded.incarnations.clear();
+  const RowId row_id = follower.insert(superseded, {{7, 0}}).first_row_id;
+  ASSERT_EQ(follower.lock_row(superseded, row_id, RowLockMode::kExclusive).status, RowStatus::kOk);
+  commit_on_both([&](const auto& transaction) {
+    ASSERT_EQ(insert(transaction, {{1, 0}}).first_row_id, row_id);
+  });
+  TransactionContext next = begin();
+  next.incarnations.clear();
+  EXPECT_EQ(follower.lock_row(next, row_id, RowLockMode::kExclusive).status, RowStatus::kOk);
+}
+
+TEST_F(VoteServiceTest, AbortedWriteSetOfAFormerLeaderAbortsNoWriter) {
+  TransactionContext current = begin();
+  current.incarnations.clear();
+  follower.insert(current, {{7, 0}});
+  const TransactionContext delayed = begin();
+  insert(delayed, {{1, 0}});
+  prepare_on_both(delayed);
+  settle_on_both(delayed, false);
+  EXPECT_NO_THROW(follower.insert(current, {{8, 0}}));
+}
+
 TEST_F(VoteServiceTest, DropAndAbortRemoveTheFilesOfTheFollower) {
   insert_on_both(make_accounts(0, 500));
   const TransactionContext aborted = begin();

@@ -91,6 +91,7 @@ void apply_write_set(NodeStore& store, const ShardWriteSet& write_set,
   const TransactionContext transaction{.gxid = write_set.gxid};
   NodeStore::Lock lock = store.acquire_lock();
   store.check_leader_epoch(write_set.replica, write_set.leader_epoch);
+  if (!write_set.tables.empty()) store.begin_write_set(write_set.gxid, write_set.replica);
   lock.unlock();
   for (const TableWriteSet& writes : write_set.tables) {
     const TableId table_id{write_set.replica, writes.storage_id};

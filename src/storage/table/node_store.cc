@@ -157,6 +157,18 @@ std::vector<TableWrites> NodeStore::export_writes(Gxid gxid, ShardReplica replic
   return tables;
 }
 
+void NodeStore::begin_write_set(Gxid gxid, ShardReplica replica) {
+  participant_.admit_write({.gxid = gxid}, coverage_.floor);
+  Writer& writer = writers_[gxid];
+  writer.followed_replicas.insert(replica);
+  for (const auto& [other_gxid, other] : writers_) {
+    const auto table_id = other.table_ids.lower_bound({replica});
+    if (table_id != other.table_ids.end() && table_id->replica == replica &&
+        !other.followed_replicas.contains(replica))
+      writer.superseded_gxids.insert(other_gxid);
+  }
+}
+
 void NodeStore::prepare(const TransactionContext& transaction, int64_t prepared_at) {
   observe_transaction(transaction);
   if (!participant_.prepare(transaction, coverage_.floor, prepared_at)) return;
@@ -195,6 +207,12 @@ void NodeStore::settle(Gxid gxid, bool is_committed) {
     if (table->is_unused() || (is_commit && writer.drops.contains(table_id))) erase_table(table_id);
   }
   if (writer.record_id != kInvalidRecordId) log_.erase_record(writer.record_id);
+  if (!is_commit) return;
+  for (const Gxid other_gxid : writer.superseded_gxids) {
+    // A prepared one may have committed before the change of the leader.
+    if (writers_.contains(other_gxid) && !participant_.is_prepared(other_gxid))
+      settle(other_gxid, false);
+  }
 }
 
 void NodeStore::set_epoch(EpochPosition epoch) {

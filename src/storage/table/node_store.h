@@ -101,6 +101,10 @@ class ABSL_LOCKABLE NodeStore {
   // transaction to that replica is refused, because the followers would not receive it.
   [[nodiscard]] std::vector<TableWrites> export_writes(Gxid gxid, ShardReplica replica)
       MPP_REQUIRES(this);
+  // Precedes the writes of a write set. A transaction that has written the replica as its leader
+  // belongs to another leader epoch, so it is aborted here if `gxid` commits. Its rows may have the
+  // ids of those of `gxid`.
+  void begin_write_set(Gxid gxid, ShardReplica replica) MPP_REQUIRES(this);
   // Votes yes or throws. The vote counts once the current changes are flushed.
   void prepare(const TransactionContext& transaction, int64_t prepared_at) MPP_REQUIRES(this);
   void settle(Gxid gxid, bool is_committed) MPP_REQUIRES(this);
@@ -168,6 +172,9 @@ class ABSL_LOCKABLE NodeStore {
     // Each with the subtransaction that dropped it.
     std::multimap<TableId, uint32_t> drops;
     std::set<ShardReplica> exported_replicas;
+    // See begin_write_set().
+    std::set<ShardReplica> followed_replicas;
+    std::set<Gxid> superseded_gxids;
     // Keeps the exported segments available to the followers, even if a merge replaces them.
     std::vector<std::shared_ptr<const StoredSegment>> exported_segments;
     RecordId record_id = kInvalidRecordId;
