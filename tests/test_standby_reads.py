@@ -42,7 +42,9 @@ def shared_hosts(tmp_path_factory):
 def hosts(shared_hosts):
     create_counters(shared_hosts)
     yield shared_hosts
-    shared_hosts.execute("DROP TABLE counters CASCADE; DROP FUNCTION get_value")
+    shared_hosts.execute("""
+        DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC;
+        DROP SCHEMA IF EXISTS newer CASCADE; DROP ROLE IF EXISTS newer_role""")
 
 
 @pytest.fixture
@@ -183,29 +185,25 @@ def test_worker_of_a_dump_starts_while_its_leader_blocks_the_replay(hosts, reade
 
 
 @pytest.mark.parametrize(
-    "query", ["TABLE newer_table", "TABLE newer_schema.notes", "SELECT note FROM counters"]
+    "query", ["TABLE newer_table", "TABLE newer.notes", "SELECT note FROM counters"]
 )
 def test_stalled_standby_reports_no_new_object_as_missing(hosts, reader, query):
     reader.execute("SET statement_timeout = '1500ms'")
     with hosts.standby.pause("startup"):
         hosts.execute("""
             CREATE TABLE newer_table () USING heap; ALTER TABLE counters ADD COLUMN note text;
-            CREATE SCHEMA newer_schema; CREATE TABLE newer_schema.notes () USING heap""")
-        try:
-            with pytest.raises(psycopg.OperationalError):
-                reader.execute(query)
-        finally:
-            hosts.execute("DROP TABLE newer_table; DROP SCHEMA newer_schema CASCADE")
+            CREATE SCHEMA newer; CREATE TABLE newer.notes () USING heap""")
+        with pytest.raises(psycopg.OperationalError):
+            reader.execute(query)
 
 
 @pytest.mark.parametrize("is_in_path", [False, True])
 def test_table_of_a_new_schema_is_not_reported_as_missing(hosts, reader, is_in_path):
-    schema = f"schema_{is_in_path}".lower()
-    reader.execute(f"SET search_path = {schema}, public")
-    query = "TABLE notes" if is_in_path else f"TABLE {schema}.notes"
+    reader.execute("SET search_path = newer, public")
+    query = "TABLE notes" if is_in_path else "TABLE newer.notes"
     with pytest.raises(psycopg.errors.UndefinedTable):
         reader.execute(query)
-    change = f"CREATE SCHEMA {schema}; CREATE TABLE {schema}.notes USING heap AS SELECT 7"
+    change = "CREATE SCHEMA newer; CREATE TABLE newer.notes USING heap AS SELECT 7"
     # The first attempt must not leave the missing schema in the session's caches.
     with suppress(psycopg.errors.SerializationFailure):
         assert read_during_lag(hosts, reader, [change], lambda: fetch_value(reader, query)) == 7
@@ -238,8 +236,8 @@ def test_table_of_a_new_schema_is_not_reported_as_missing(hosts, reader, is_in_p
         ),
         (
             "SELECT",
-            "CREATE ROLE auditor",
-            "SELECT count(*) = 1 FROM pg_roles, unnest('{auditor}'::name[]) n WHERE rolname = n",
+            "CREATE ROLE newer_role",
+            "SELECT count(*) = 1 FROM pg_roles, unnest('{newer_role}'::name[]) n WHERE rolname = n",
         ),
     ],
     ids=["function", "view", "enum", "name", "privilege", "role"],
