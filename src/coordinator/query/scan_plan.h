@@ -26,6 +26,8 @@ enum QueryScanField {
   kPostgresSourcesField,
   // A Boolean: the statement was planned for the values of its parameters.
   kIsCustomPlanField,
+  // QueryAnalysis::partition_lists.
+  kPartitionListsField,
 };
 
 enum PostgresSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };

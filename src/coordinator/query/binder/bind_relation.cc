@@ -198,6 +198,11 @@ void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId stora
 
 List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
+  if (entry->inh && execution_) {
+    foreach_ptr(List, oids, execution_->partition_lists) {
+      if (linitial_oid(oids) == entry->relid) return oids;
+    }
+  }
   if (!entry->inh || !parent->rd_rel->relhassubclass) {
     return call_postgres([&] { return lappend_oid(NIL, entry->relid); });
   }
@@ -295,6 +300,9 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   }
   if (scans.empty()) return std::nullopt;
   if (has_local_member) throw UnsupportedQuery("a table with distributed and local partitions");
+  if (is_analyzing() && parent->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
+    partition_lists_ = add_partition_list(partition_lists_, entry->relid, member_oids);
+  }
   std::vector<int> numbers(attribute_count);
   std::iota(numbers.begin(), numbers.end(), 1);
   numbers.insert(numbers.end(), {SelfItemPointerAttributeNumber, TableOidAttributeNumber,

@@ -118,6 +118,7 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
     list_deduplicate_oid(relation_oids_);
   });
   QueryAnalysis analysis{.relation_oids = relation_oids_,
+                         .partition_lists = partition_lists_,
                          .invalidation_items = folder_.get_invalidation_items()};
   for (size_t index = 0; index < postgres_sources_.size(); ++index) {
     if (!is_referenced[index]) continue;

@@ -228,6 +228,7 @@ class Binder {
   absl::flat_hash_map<TableSampleClause*, uint32_t> sample_seeds_;
   // See QueryAnalysis. The analysis collects them, and an execution reads no others.
   List* relation_oids_;
+  List* partition_lists_ = NIL;
   int cte_reference_count_ = 0;
   int nesting_depth_ = 0;
   size_t expression_node_count_ = 0;

@@ -36,6 +36,8 @@ struct QueryAnalysis {
   std::vector<PostgresSource> postgres_sources;
   // The distributed tables that are scanned, and the parents of those that are partitions; sorted.
   List* relation_oids = NIL;
+  // One list of OIDs for each partitioned table that is named: that table, then its scanned leaves.
+  List* partition_lists = NIL;
   // PlanInvalItems of the functions and domains that were inlined.
   List* invalidation_items = NIL;
 };
@@ -94,6 +96,9 @@ struct ExecutionBinding {
   bool is_order_repeatable = false;
   // The reader may need only the first rows.
   bool may_stop_early = false;
+  // Those of analyze_query(), if partitions may have been attached or detached since the statement
+  // has started. They then replace the catalog.
+  List* partition_lists = NIL;
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.

@@ -7,6 +7,7 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "partitioning/partdesc.h"
 #include "partitioning/partprune.h"
+#include "utils/lsyscache.h"
 #include "utils/partcache.h"
 }
 
@@ -68,6 +69,36 @@ List* append_partitions(List* oids, Relation table, List* restrictions) {
 
 List* list_matching_partitions(Relation table, List* restrictions) {
   return call_postgres([&] { return append_partitions(NIL, table, restrictions); });
+}
+
+List* add_partition_list(List* partition_lists, Oid table_oid, List* member_oids) {
+  return call_postgres([&] {
+    List* leaf_oids = NIL;
+    foreach_oid(member_oid, member_oids) {
+      if (get_rel_relkind(member_oid) == RELKIND_PARTITIONED_TABLE) continue;
+      leaf_oids = lappend_oid(leaf_oids, member_oid);
+    }
+    foreach_ptr(List, oids, partition_lists) {
+      if (linitial_oid(oids) != table_oid) continue;
+      lfirst(list_nth_cell(partition_lists, foreach_current_index(oids))) =
+          list_concat_unique_oid(oids, leaf_oids);
+      return partition_lists;
+    }
+    return lappend(partition_lists, lcons_oid(table_oid, leaf_oids));
+  });
+}
+
+bool are_partitions_attached(List* partition_lists, List* relation_oids) {
+  return call_postgres([&] {
+    foreach_ptr(List, oids, partition_lists) {
+      foreach_oid(leaf_oid, oids) {
+        for (Oid oid = leaf_oid; oid != linitial_oid(oids); oid = get_partition_parent(oid, true)) {
+          if (!get_rel_relispartition(oid) || !list_member_oid(relation_oids, oid)) return false;
+        }
+      }
+    }
+    return true;
+  });
 }
 
 PlannedStmt* plan_for_parameters(ParamListInfo parameters, absl::FunctionRef<PlannedStmt*()> plan) {

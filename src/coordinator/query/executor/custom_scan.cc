@@ -31,6 +31,11 @@ void delete_engine_scan(void* node) { delete std::exchange(get_state(node).engin
 void open_relations(ScanNodeState& state, List* relation_oids, int flags) {
   foreach_oid(relation_oid, relation_oids) {
     Relation relation = table_open(relation_oid, AccessShareLock);
+    // A reference would make PostgreSQL refuse to attach or detach any partition.
+    if (relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
+      table_close(relation, NoLock);
+      continue;
+    }
     state.open_relations = lappend(state.open_relations, relation);
     if ((flags & (EXEC_FLAG_EXPLAIN_ONLY | EXEC_FLAG_WITH_NO_DATA)) != 0) continue;
     if (RELATION_IS_OTHER_TEMP(relation)) {

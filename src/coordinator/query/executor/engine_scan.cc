@@ -8,6 +8,7 @@
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
@@ -29,7 +30,9 @@
 
 extern "C" {
 #include "access/sysattr.h"
+#include "access/xact.h"
 #include "executor/executor.h"
+#include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
 #include "utils/memutils.h"
 }
@@ -68,6 +71,7 @@ EngineScan::EngineScan(CustomScanState* state, ExprState* filter)
     : state_(state),
       node_(as<CustomScan>(state->ss.ps.plan)),
       filter_(filter),
+      start_command_id_(GetCurrentCommandId(false)),
       query_fields_(is_table_scan() ? get_field<List>(node_->custom_private, kReductionField)
                                     : node_->custom_private) {
   if (are_cached_broadcasts_enabled()) options_.broadcast_history = &get_broadcast_history();
@@ -206,12 +210,18 @@ bool EngineScan::needs_repeatable_order() const {
   return is_in_stable_function() || have_parameters_changed_;
 }
 
+// The statement's locks keep other sessions from changing the partitions that it reads.
+List* EngineScan::get_stale_partition_lists() const {
+  if (query_fields_ == NIL || GetCurrentCommandId(false) == start_command_id_) return NIL;
+  return get_field<List>(query_fields_, kPartitionListsField);
+}
+
 BoundQuery EngineScan::bind_plan() {
   const EState& executor = *state_->ss.ps.state;
   const ExecutionBinding execution{
       &state_->ss.ps,
       executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0,
-      needs_repeatable_order(), may_stop_early_ && !destination_};
+      needs_repeatable_order(), may_stop_early_ && !destination_, get_stale_partition_lists()};
   if (query_fields_ == NIL) {
     List* filters =
         call_postgres([&] { return list_copy_head(node_->custom_exprs, node_filter_count_); });
@@ -440,7 +450,17 @@ void EngineScan::repeat_in_postgres(const Error& error) {
   const MemoryContextScope scope(memory_);
   EState* executor = state_->ss.ps.state;
   const bool is_custom_plan = boolVal(list_nth(query_fields_, kIsCustomPlanField));
+  // PostgreSQL plans with the current partitions and bounds, whereas the rows are of the old ones.
+  List* partition_lists = get_stale_partition_lists();
+  if (!are_partitions_attached(partition_lists,
+                               get_field<List>(query_fields_, kRelationOidsField))) {
+    throw Error(error.get_info());
+  }
   context_.run_in_context([&] {
+    const absl::Cleanup restore_pruning = [was_enabled = enable_partition_pruning] {
+      enable_partition_pruning = was_enabled;
+    };
+    enable_partition_pruning &= partition_lists == NIL;
     PlannedStmt* statement = plan_repetition(
         get_field<Query>(query_fields_, kQueryField),
         is_custom_plan ? executor->es_param_list_info : nullptr, *executor->es_plannedstmt);

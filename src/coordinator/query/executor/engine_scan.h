@@ -121,6 +121,8 @@ class EngineScan {
   [[nodiscard]] int count_ready_filters() const;
   void run_reached_initplans();
   [[nodiscard]] bool needs_repeatable_order() const;
+  // Returns the planned partitions if this transaction may have changed them since, else NIL.
+  [[nodiscard]] List* get_stale_partition_lists() const;
   BoundQuery bind_plan();
   void add_locator_filter();
   // Returns false if binding has failed, and repeat_in_postgres() has taken over.
@@ -157,6 +159,7 @@ class EngineScan {
   // Set in EvalPlanQual's copy of a scan.
   EngineScan* original_ = nullptr;
   const StatementContext context_;
+  const CommandId start_command_id_;
   ResourceOwner resource_owner_ = CurrentResourceOwner;
   // The fields of the Query that is run, or NIL for a plain table scan.
   List* query_fields_;

@@ -1,0 +1,69 @@
+"""A cursor reads the partitions that its table had, and does not keep them from being changed."""
+
+import psycopg
+import pytest
+
+CHANGES = [
+    "CREATE TABLE sales_7 PARTITION OF sales FOR VALUES IN (7); INSERT INTO sales VALUES (7, 1)",
+    "ALTER TABLE sales DETACH PARTITION sales_1",
+    "ALTER TABLE sales DETACH PARTITION sales_2; ALTER TABLE sales_2 DETACH PARTITION sales_2_all;"
+    " DROP TABLE sales_2",
+    """CREATE TABLE staged AS SELECT * FROM sales WHERE month = 3;
+       DELETE FROM sales WHERE month = 3;
+       ALTER TABLE sales ATTACH PARTITION staged FOR VALUES IN (3)""",
+    """ALTER TABLE sales DETACH PARTITION sales_1;
+       CREATE TABLE staged PARTITION OF sales FOR VALUES IN (1)""",
+]
+
+
+@pytest.fixture
+def sales(oracle):
+    oracle.execute(
+        """
+        CREATE TABLE sales (month int, amount int) PARTITION BY LIST (month);
+        CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1);
+        CREATE TABLE sales_2 PARTITION OF sales FOR VALUES IN (2) PARTITION BY LIST (amount);
+        CREATE TABLE sales_2_all PARTITION OF sales_2 DEFAULT;
+        CREATE TABLE other_sales PARTITION OF sales DEFAULT;
+        INSERT INTO sales SELECT n % 4, n FROM generate_series(0, 39) n;
+        """
+    )
+    return oracle
+
+
+@pytest.mark.parametrize("change", CHANGES, ids=["create", "detach", "drop", "attach", "replace"])
+def test_cursor_keeps_its_partitions(sales, change):
+    for query in [
+        "SELECT * FROM sales ORDER BY amount",
+        "SELECT amount FROM sales WHERE month = 3 ORDER BY 1",
+        "SELECT a.amount FROM sales a JOIN sales b ON a.amount + 1 = b.amount"
+        " WHERE a.month = 1 AND b.month = 2 ORDER BY 1",
+    ]:
+        for first_fetch in ["SELECT", "FETCH report"]:
+            sales.execute(f"BEGIN; DECLARE report CURSOR FOR {query}; {first_fetch}; {change}")
+            assert sales.assert_same_result("FETCH ALL report")
+            sales.execute("ROLLBACK")
+
+
+def test_repetition_of_a_cursor_does_not_lose_a_partition(sales):
+    """The guarded division makes PostgreSQL's executor repeat the query."""
+    declaration = """BEGIN; DECLARE report CURSOR FOR
+        SELECT count(CASE WHEN amount <> 3 THEN share END)
+        FROM (SELECT amount, 100 / (amount - 3) AS share FROM sales WHERE month IN (1, 3)) shares"""
+    sales.execute(f"{declaration}; {CHANGES[3]}")
+    assert sales.assert_same_result("FETCH ALL report") == [("19",)]
+    sales.execute(f"ROLLBACK; {declaration}; {CHANGES[1]}")
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        sales.mpp.execute("FETCH ALL report")
+
+
+def test_loop_creates_a_partition(sales):
+    sales.execute(
+        """DO $$DECLARE next_month int; BEGIN
+               FOR next_month IN SELECT max(month) + 1 FROM sales LOOP
+                   EXECUTE format('CREATE TABLE sales_%s PARTITION OF sales FOR VALUES IN (%1$s)',
+                                  next_month);
+               END LOOP;
+           END$$"""
+    )
+    sales.assert_same_result("TABLE sales_4")
