@@ -242,3 +242,19 @@ def test_base_that_the_nodes_cannot_read_is_not_needed(start_cluster, backup):
     with tempfile.TemporaryDirectory() as name:
         run_mppctl(*make_backup_command(cluster, name), "--on-nodes", "--base", backup)
         run_mppctl("verify-backup", "--from", name)
+
+
+def test_backup_reads_wrong_node(tmp_path, backup):
+    with Hosts(tmp_path / "hosts") as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        first, second = (
+            f'host = "{node.data_directory.parent.name}"\nport = {node.port}'
+            for node in hosts.data_nodes
+        )
+        for old_text, new_text in ((first, "swapped"), (second, first), ("swapped", second)):
+            hosts.edit_config(old_text, new_text)
+        error = get_mppctl_error("backup", *hosts.get_layout(hosts.coordinator), "--to", backup)
+        assert "in the running cluster" in error
+        hosts.set_data_nodes(2)
+        hosts.run("backup", hosts.coordinator, "--to", backup)

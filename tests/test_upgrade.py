@@ -335,6 +335,20 @@ def test_closed_database_blocks_restore(upgraded):
 
 
 @pytest.mark.previous_release
+def test_upgrade_after_password_change(upgraded):
+    start_previous_release(upgraded, release="0.2.0")
+    upgraded.execute("CREATE TABLE parcels AS SELECT generate_series(1, 100) AS id")
+    run_previous_mppctl(upgraded, "resize", "--nodes=1", release="0.2.0")
+    upgraded.execute("ALTER ROLE postgres PASSWORD 'changed_password'")
+    (upgraded.directory / "password").write_text("changed_password\n")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    run_mppctl("start", "--dir", upgraded.directory)
+    upgraded.resize(2)
+    with upgraded.connect(password="changed_password") as session:
+        assert session.execute("SELECT count(*) FROM parcels").fetchone() == (100,)
+
+
+@pytest.mark.previous_release
 def test_upgrade_restores_revoked_view(upgraded):
     start_previous_release(upgraded)
     upgraded.execute(

@@ -81,6 +81,22 @@ ShardSources choose_shard_sources(Connection& coordinator,
   return sources;
 }
 
+// The configuration may be outdated, or ahead of the cluster. Another node, or a copy of this one,
+// has replicas with the same ids, and only a restore would refuse its part.
+void check_node_identity(Connection& coordinator, const NodeConfig& node) {
+  const std::string entry =
+      fmt::format("index {} at {}:{}", node.data_index, node.host, node.engine_port);
+  const std::optional<std::string> expected_entry = coordinator.fetch_bytes(
+      "SELECT max(format('index %s at %s:%s', node_index, host, port)) FROM mpp.nodes "
+      "WHERE name = $1",
+      {node.name});
+  if (expected_entry == entry) return;
+  throw_error(
+      "node \"{}\" has {} in the configuration, but {} in the running cluster; pass the current "
+      "configuration with --config",
+      node.name, entry, expected_entry.value_or("no entry"));
+}
+
 // Copies the first `byte_count` bytes of a file in the server's data directory. The zeros that
 // follow a WAL switch become a hole.
 void download_file(Connection& connection, const std::string& path, uint64_t byte_count,
@@ -307,9 +323,16 @@ class Backup {
     parts_.clear();
     for (const auto& [name, shard_ids] : sources)
       parts_.push_back(make_part_writer(name, shard_ids));
+    for (const PartWriter& part : parts_) check_node_identity(coordinator_, *part.node);
     run_in_parallel(parts_.size(), [&](size_t index) {
       Connection& node =
           parts_[index].connection.emplace(connect_to_node(config_, *parts_[index].node));
+      // The coordinator knows only the engine's port.
+      if (const NodeConfig& entry = *parts_[index].node;
+          node.fetch_value("SHOW mpp.node_index") != std::to_string(entry.data_index)) {
+        throw_error("another node than \"{}\" answers at {}:{}", entry.name, entry.host,
+                    entry.port);
+      }
       if (parts_[index].is_on_node) parts_[index].lock_part_directory();
       node.fetch_value(
           fmt::format("SELECT pg_advisory_lock_shared({})", mpp::kFileRetentionLockKey));

@@ -237,6 +237,15 @@ void remove_directory(const fs::path& path) {
   fs::remove_all(removed_path);
 }
 
+bool is_password_refused(const ClusterConfig& config, const NodeConfig& node) {
+  try {
+    connect_to_node(config, node);
+    return false;
+  } catch (const PasswordError&) {
+    return true;
+  }
+}
+
 // A machine that has replaced a lost one has no stored description, which would list the mirrors.
 // Returns false unless a coordinator answers that the upgrade is pending.
 bool discover_former_mirrors(ClusterConfig& config, const Options& options,
@@ -284,6 +293,12 @@ void install_extension(const Server& server, const ClusterConfig& config,
   const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
   const std::optional<std::string> version = read_file(marker);
   if (version == MPP_VERSION || is_replica(server)) return;
+  // A data node gets a changed password only from a coordinator that uses it. It needs none of the
+  // changes to the extension's SQL since 0.2.0, so a later start can make them.
+  if (version && !version->empty() && !server.get_node().is_coordinator() &&
+      is_password_refused(config, server.get_node())) {
+    return;
+  }
   wait_for_disk_check(config, server, context.deadline);
   if (version) {
     // A coordinator returns no result until its standby has connected, or is detached.
