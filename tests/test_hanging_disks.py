@@ -1,5 +1,6 @@
 """A statement waits for a node whose disk hangs only until other replicas have taken over."""
 
+from harness import wait_until
 from harness.accounts import run_in_background
 from harness.shards import list_segment_files, wait_for_balance
 
@@ -61,3 +62,27 @@ def test_vacuum_does_not_wait_for_a_removed_node(start_cluster):
     cluster.execute("VACUUM scans")
     node.disarm_all_faults()
     insertion.exception()
+
+
+def test_request_does_not_wait_for_a_removed_node(start_cluster):
+    settings = {"mpp.executor_threads": 1, "mpp.segment_file_min_rows": 128}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    node = cluster.data_nodes[0]
+    cluster.execute("""
+        CREATE TABLE scans (depot int, id int) WITH (mpp.distributed_by = 'depot');
+        CREATE TABLE parcels AS SELECT generate_series(1, 400) AS id""")
+    node.arm_fault("vote_before_flush", "pause")
+    writers = [run_in_background(cluster.execute, "INSERT INTO scans VALUES (0, 0)")]
+    node.wait_for_fault("vote_before_flush")
+    # These occupy all threads that serve requests, unless the node has been removed already.
+    node.arm_fault("segment_file_written", "pause")
+    insertion = "INSERT INTO scans VALUES " + ", ".join(f"(0, {row})" for row in range(1000))
+    writers += [run_in_background(cluster.execute, insertion) for _ in range(8)]
+    query = "SELECT count(*) >= 9 FROM pg_stat_activity WHERE wait_event = 'MppDataNode'"
+    wait_until(lambda: cluster.fetch_value(query) or any(writer.done() for writer in writers))
+    error = run_in_background(cluster.execute, "SELECT * FROM parcels FOR UPDATE").exception()
+    node.disarm_all_faults()
+    # That is the error of the disconnection, which follows much later.
+    assert "did not flush" not in str(error)
+    for writer in writers:
+        writer.exception()

@@ -7,6 +7,8 @@
 
 #include "coordinator/cluster/session/dispatcher_link.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
@@ -19,6 +21,7 @@ namespace {
 constexpr size_t kFlushBytes = size_t{32} << 10;
 // After each such amount of writes, the resolver lets the nodes clean up sooner for a while.
 constexpr size_t kBulkWriteBytes = size_t{256} << 10;
+constexpr std::chrono::seconds kRemovedNodeTimeout{1};
 
 // The connections on which a request or query depends.
 struct Dependency {
@@ -41,6 +44,18 @@ struct Query {
 void note_node_error(NodeIndex node_index, const ErrorInfo& error) {
   if (!is_damage_error(error)) return;
   get_read_routing().nodes.at(node_index).damage_time = std::chrono::steady_clock::now();
+}
+
+// A node whose disk hangs stays connected after its removal, for the cursors that need no disk. Its
+// threads for requests may all be waiting for the disk.
+void check_node_is_not_replaced(NodeIndex node_index) {
+  if (get_node_status(node_index).flush_latency.load() <= get_peer_timeout() ||
+      has_listed_replica(*get_shard_map(), node_index))
+    return;
+  check_written_leaders_in_new_map();
+  throw_error(sqlstate::kConnectionFailure,
+              "data node \"{}\" has been removed, because its disk hangs",
+              get_data_nodes().at(node_index).name);
 }
 
 class Session : public Transport {
@@ -203,12 +218,16 @@ bool PendingReply::is_ready() const {
 ControlBody PendingReply::await_body() {
   Session& session = get_session();
   Request& request = session.requests.at(request_id_);
+  // A removed node still answers the requests for its status at once.
+  const auto check_time = std::chrono::steady_clock::now() + kRemovedNodeTimeout;
   while (!request.reply) {
     if (const auto error = session.find_lost_connection(request.dependency)) {
       // The reply may have arrived before the loss, while the session was idle.
       session.link.receive_available_messages();
       if (!request.reply) throw *error;
     } else {
+      if (std::chrono::steady_clock::now() >= check_time)
+        check_node_is_not_replaced(request.dependency.routes.front().node_index);
       wait_for_messages();
     }
   }
