@@ -242,3 +242,18 @@ def test_follower_reclaims_deleted_wide_rows(start_cluster):
     wait_until(lambda: cluster.fetch_value(query) > 5e6)
     cluster.execute("DELETE FROM notes WHERE id % 10 < 3")
     wait_until(lambda: cluster.fetch_value(query) < 1e6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy needs all files of a shard")
+def test_lost_file_leaves_other_tables_their_second_copy(start_cluster):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=True)
+    survivor, replaced = cluster.data_nodes
+    cluster.execute(CREATE_NOTES.format("drafts"))
+    cluster.execute(INSERT_NOTES.format("drafts", 1, 20000))
+    destroy_disk(replaced)
+    (path,) = list_segment_files(survivor)
+    flip_middle_bit(path)
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
+    query = "SELECT 1 FROM mpp.balance WHERE last_error LIKE '%the table with the storage id%'"
+    wait_until(lambda: 0 in list_shards(cluster, replaced) or cluster.execute(query))
+    assert 0 in list_shards(cluster, replaced)

@@ -98,7 +98,13 @@ SegmentPart CopyRound::obtain_or_rebuild_segment(const SegmentReference& referen
   } catch (const DamagedSourceError& error) {
     SegmentPart part =
         repair_segment(environment_, request_.repair_sources, storage_id, reference, error.row_ids);
-    if (!part.stored) throw;
+    if (!part.stored) {
+      ErrorInfo info = error.get_info();
+      info.message +=
+          fmt::format("; no replica has its rows, which belong to the table with the storage id {}",
+                      storage_id);
+      throw Error(std::move(info));
+    }
     byte_count_ += part.stored->metadata.byte_count;
     return part;
   }
@@ -125,10 +131,10 @@ bool CopyRound::import_segment(const SegmentReference& reference, StorageId stor
   const uint32_t row_count = reference.metadata.row_count;
   if (!request_.is_last_round || segment.stored->metadata.row_count == row_count) return true;
   if ((part.positions | segment.versions.get_dead_positions()).cardinality() < row_count) {
-    throw_error(
-        sqlstate::kDataCorrupted,
-        "segment file \"{}\" of the source is damaged, and no other replica has all its rows",
-        reference.metadata.file_name);
+    throw_error(sqlstate::kDataCorrupted,
+                "segment file \"{}\" of the source is damaged, and no other replica has all its "
+                "rows, which belong to the table with the storage id {}",
+                reference.metadata.file_name, storage_id);
   }
   segment.versions = select_versions(segment.versions, row_count, part.positions);
   return true;
