@@ -14,6 +14,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
 - [A backup filled its node's disk](backup_fills_node_disk.md)
 - [A resumed backup on the nodes shared its files with a killed one](backup_on_nodes_beside_orphan.md)
+- [A backup read a part from the wrong server](backup_reads_wrong_node.md)
 - [A resumed backup raced with the first one's pg_basebackup](backup_resumed_beside_orphan.md)
 - [A backup made later leader changes stall all writers](backup_stalls_writers.md)
 - [A restore wrote to the original's tablespace](backup_tablespace_race.md)
@@ -22,11 +23,14 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
 - [A bulk UPDATE computed unaffected generated columns again](bulk_update_recomputes_generated.md)
+- [Bulk modifications locked the rows of unchanged references](bulk_write_locks_kept_references.md)
+- [Cancelled regular expression searches accumulated on a node](cancelled_searches_accumulate.md)
 - [A cascade after a rewrite deleted a later row](cascade_after_own_rewrite.md)
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
+- [A database without connections failed the start of a promoted standby](closed_database_blocks_restore.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
 - [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)
-- [A commit that loses most data nodes waits with its locks](commit_hangs_on_paused_node.md)
+- [A commit that lost most data nodes waited with its locks](commit_hangs_on_paused_node.md)
 - [A timeout acknowledged COMMIT PREPARED](commit_prepared_timeout.md)
 - [Two resizes stopped nodes that held shards](concurrent_resizes.md)
 - [An upsert took its own new rows for existing ones](concurrent_upsert_batches.md)
@@ -44,6 +48,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
 - [A cursor keeps a setting's value from its first fetch](cursor_keeps_setting.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
+- [With two nodes, a cut link stalled the writers once for each shard](cut_link_stalls_each_shard.md)
 - [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
 - [A damaged small segment made its whole node unusable](damaged_small_segment.md)
@@ -53,6 +58,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Autovacuum leaked the rows of an orphaned temporary table](deferred_temporary_storage.md)
 - [A cursor had the privileges of the role that fetched from it](definer_cursor_refused.md)
 - [DETACH PARTITION failed for a table with two referencing tables](detach_with_two_foreign_keys.md)
+- [detach-standby returned before the coordinator served](detachment_returns_before_serving.md)
+- [SELECT DISTINCT with ORDER BY fails for citext and ltree](distinct_order_of_citext.md)
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [A dump with two wide values in a row did not restore](dump_long_line.md)
@@ -70,11 +77,13 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [EXPLAIN ANALYZE counted the rows behind a security barrier](explain_counts_hidden_rows.md)
 - [EXPLAIN printed the result of a view's stable function](explain_prints_function_result.md)
 - [EXPLAIN printed values of hidden rows](explain_prints_hidden_values.md)
+- [An import loaded a part of an export, or files of two exports](export_after_shrink.md)
 - [An export's program saw a normal end of partial input](export_program_sees_end.md)
 - [An export to a write-only directory failed](export_unreadable_directory.md)
 - [The nodes stored the position of an asynchronous commit](failed_commit_prepared.md)
 - [FETCH 0 crashed the coordinator](fetch_zero_crash.md)
 - [A follower never reclaimed deleted wide rows](follower_keeps_dead_rows.md)
+- [A transaction of a former leader locked rows that it had never touched](former_leader_keeps_rows.md)
 - [A commit removed an intact follower for a full disk or for its leader's damaged file](full_disks_remove_replicas.md)
 - [A node that restarted with a full disk never rejoined](full_node_never_rejoins.md)
 - [A function body called a revoked built-in function](function_body_execute_privilege.md)
@@ -92,6 +101,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An old disk was accepted after a run with mpp.role=none](inspected_old_disk_is_accepted.md)
 - [A damaged file was not repaired from a node that was being drained](intact_file_is_never_used.md)
 - [ON UPDATE CASCADE moved rows to another parent](key_chain_cascades_twice.md)
+- [An UPDATE looked up a key that was evaluated too early](key_evaluated_before_statement_trigger.md)
 - [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
 - [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
 - [An old coordinator disk overwrote the standby's WAL](known_old_disk_overwrites_standby.md)
@@ -105,14 +115,18 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A server exited when redo filled its disk](known_x8_redo_on_full_disk.md)
 - [A paused session stopped all cleanup](known_x9_paused_session_stops_cleanup.md)
 - [A large PostgreSQL source lost its order](large_source_order_with_subquery.md)
+- [The last living replica was removed in favor of a destroyed machine](last_replica_removed.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
+- [One unrepairable file keeps all tables of its shard at one copy (open)](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
+- [A node that had lost its records removed the last intact copy of a file](lost_records_remove_intact_files.md)
 - [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
 - [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
 - [mode() counted each spelling of a citext value](mode_of_citext.md)
 - [Running nodes kept a moved node's old address](moved_node_unreachable_by_peers.md)
+- [A row from a partition without a key could take a key too early](moved_row_escapes_key_order.md)
 - [mppctl ran other roles' functions as the superuser](mppctl_search_path.md)
 - [A long computation in a nested PL/pgSQL call stopped cleanup](nested_computation_stops_cleanup.md)
 - [A nested function was translated for its first search path only](nested_function_search_path.md)
@@ -141,6 +155,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A query with a parameter locked all partitions](parameter_locks_other_partitions.md)
 - [A partition got its table's generated value](partition_generation_expression.md)
 - [A partition among the data nodes left shards on both sides](partition_leaves_shards_on_both_sides.md)
+- [Partitions cannot be added in a loop over their table](partition_loop_refused.md)
 - [A partition ignored the policy of its parent](partition_statistics_visible.md)
 - [A statement that waited for an exchange of tables read neither](partition_swap_loses_rows.md)
 - [Loads skipped a trigger that only the partition enabled](partition_trigger_enabled_separately.md)
@@ -148,6 +163,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A series was expanded although only its first rows were read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
 - [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
+- [A coordinator with one paused worker was never replaced](paused_worker_blocks_promotion.md)
 - [An extension's settings did not reach the nodes](pgcrypto_builtin_crypto_setting.md)
 - [A planned stop or a resize failed running reads](planned_stop_fails_reads.md)
 - [Planning discarded a statement's batch of foreign key checks](planning_discards_foreign_key_batch.md)
@@ -161,16 +177,20 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A promotion brought back a data node's old address](promotion_reverts_node_address.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
-- [A recheck misses the change of a nested statement (open)](recheck_ignores_nested_change.md)
+- [A recheck missed the change of a nested statement](recheck_ignores_nested_change.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
+- [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
+- [A role could make another role's UNLOGGED table logged](references_privilege_makes_table_logged.md)
 - [A refused coordinator kept the data nodes](refused_coordinator_keeps_nodes.md)
 - [Alternations of letters matched the Kelvin sign](regex_alternation_case_folding.md)
 - [A half-dropped unique index was not enforced](reindex_invalid_unique_index.md)
+- [A repeated SQL function computes its unused columns](repeated_function_evaluates_unused_column.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
 - [A removed node that ran again displaced its successor](replaced_node_returns.md)
 - [INSERT ... SELECT stored rows twice](replanned_insert_duplicates_rows.md)
 - [A write to a replicated table failed if it read a shard whose leader was lost](replicated_write_fails.md)
+- [Requests waited 30 s for a removed node whose disk hung](requests_on_hanging_disk.md)
 - [A rescanned LIMIT had other rows](rescanned_limit_subquery.md)
 - [A reload acknowledged a commit that the standby lacked](reset_all_acknowledges_commit.md)
 - [A resize that was interrupted in initdb could not be repeated](resize_interrupted_in_initdb.md)
@@ -178,8 +198,9 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Overlapping transactions kept a resize or a planned stop from moving any leader](resize_starved_by_writers.md)
 - [A resize onto several hosts kept one copy](resize_to_several_hosts_one_copy.md)
 - [A query failed with 54M02 instead of restarting](restart_after_large_result.md)
-- [A restarted coordinator with half of its nodes keeps the standby from serving](restart_blocks_zone_failover.md)
-- [A restart publishes a layout that most nodes have not stored](restart_publishes_unstored_layout.md)
+- [A restarted coordinator with half of its nodes kept the standby from serving](restart_blocks_zone_failover.md)
+- [A restart published a layout that most nodes had not stored](restart_publishes_unstored_layout.md)
+- [A restarted subscription confirmed a commit that the data nodes had not stored](restarted_subscription_skips_quorum.md)
 - [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
 - [A restore failed on a setting that --set had replaced](restore_ignores_set_option.md)
 - [A backup with an in-place tablespace could not be restored](restore_in_place_tablespace.md)
@@ -221,7 +242,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A stable function's aggregates and whole results differed between calls](stable_whole_result_order.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
-- [A stalled standby can use an old catalog](stalled_standby_uses_old_catalog.md)
+- [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
 - [A standby could not be created in a path with a colon](standby_path_with_colon.md)
@@ -254,6 +275,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A SET expression missed the effect of an earlier one](update_join_stable_target.md)
 - [A bulk UPDATE skipped a foreign key whose insert trigger was disabled](update_with_disabled_insert_trigger.md)
 - [The upgrade did not use the mirror of a lost node](upgrade_after_machine_replacement.md)
+- [A node that had missed a password change could not be upgraded](upgrade_after_password_change.md)
 - [The upgrade moved a sequence back](upgrade_moves_sequence_back.md)
 - [An upgrade hashed for the configured node count](upgrade_other_node_count.md)
 - [The upgrade from 0.1.0 made mpp.nodes public again](upgrade_restores_revoked_view.md)
