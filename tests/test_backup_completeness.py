@@ -177,6 +177,23 @@ def test_killed_restore_is_repeated(start_cluster, backup, restored, entry):
     assert "not empty" in get_mppctl_error(*command)
 
 
+def test_continued_restore_needs_its_backup_and_applies_its_options(
+    start_cluster, backup, restored
+):
+    cluster = start_cluster(1)
+    create_accounts(cluster)
+    first, second = backup / "first", backup / "second"
+    run_mppctl(*make_backup_command(cluster, first))
+    cluster.execute("UPDATE accounts SET balance = balance + 1")
+    run_mppctl(*make_backup_command(cluster, second))
+    command = make_restore_command(first, restored)
+    assert "rejects the settings" in get_mppctl_error(*command, "--set=work_mem=invalid")
+    assert "not empty" in get_mppctl_error(*make_restore_command(second, restored))
+    assert "Continuing" in run_mppctl(*command, "--nodes=2", "--mirrors").stdout
+    assert restored.fetch_value(BALANCE) == 0
+    assert set(list_copy_counts(restored)) == {2}
+
+
 def test_restore_uses_a_node_that_was_drained_in_the_backup(tmp_path, backup):
     with Hosts(tmp_path / "source") as source:
         source.start()

@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import tarfile
+import tempfile
 from pathlib import Path
 
 import psycopg
@@ -244,6 +245,30 @@ def test_omitted_part_of_an_earlier_backup_is_found(upgraded, tmp_path, release)
     with edit_manifest(tmp_path / "backup") as manifest:
         manifest["directories"].remove("data1")
     assert "is incomplete" in get_mppctl_error("verify-backup", "--from", tmp_path / "backup")
+
+
+@pytest.mark.previous_release
+def test_file_of_a_base_with_the_content_of_another_is_not_reused(upgraded):
+    start_previous_release(upgraded, release="0.2.0")
+    for sign, name in (("+", "credits"), ("-", "debits")):
+        upgraded.execute(f"""
+            CREATE TABLE {name} WITH (mpp.replicated = true)
+                AS SELECT {sign}hashint4(generate_series(1, 50000))""")
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory).chmod(0o755)
+        base = Path(directory) / "base"
+        run_previous_mppctl(upgraded, "backup", "--to", base, "--on-nodes", release="0.2.0")
+        run_previous_mppctl(upgraded, "stop", release="0.2.0")
+        upgraded.start()
+        damaged, intact = base.glob("*/*/*.segment")
+        expected_bytes = damaged.read_bytes()
+        assert damaged.write_bytes(intact.read_bytes()) == len(expected_bytes)
+        for name, options in (("central", []), ("on_nodes", ["--on-nodes"])):
+            backup = base.with_name(name)
+            arguments = ("--dir", upgraded.directory, "--to", backup, "--base", base)
+            run_mppctl("backup", *arguments, *options)
+            assert (backup / damaged.relative_to(base)).read_bytes() == expected_bytes
+            assert (backup / intact.relative_to(base)).samefile(intact)
 
 
 @pytest.mark.previous_release

@@ -174,7 +174,9 @@ struct PartWriter {
     return replicas;
   }
 
-  mpp::StoredFile store_file(const std::string& path, uint64_t byte_count) {
+  // `base_directory` is the part of a base backup, or empty.
+  mpp::StoredFile store_file(const std::string& path, uint64_t byte_count,
+                             const fs::path& base_directory) {
     if (is_on_node) {
       return mpp::deserialize<mpp::StoredFile>(
           connection
@@ -190,8 +192,6 @@ struct PartWriter {
   const NodeConfig* node = nullptr;
   std::set<mpp::ShardId> shard_ids;
   fs::path directory;
-  // Empty for a full backup.
-  fs::path base_directory;
   bool is_on_node = false;
   // Keeps the node from removing files.
   std::optional<Connection> connection;
@@ -207,6 +207,9 @@ class Backup {
         coordinator_node_(coordinator),
         output_directory_(std::move(output_directory)),
         avoided_nodes_(std::move(avoided_nodes)),
+        base_manifest_(options.base_backup_directory.empty()
+                           ? Manifest()
+                           : read_manifest(options.base_backup_directory)),
         coordinator_(connect_to_node(config_, coordinator)),
         manifest_{.settings = config.settings} {
     choose_shard_sources(coordinator_, avoided_nodes_);
@@ -271,11 +274,8 @@ class Backup {
       throw_error("the configuration has no node \"{}\"; pass the current one with --config",
                   node_name);
     const std::string name = get_backup_node_name(node->data_index);
-    PartWriter part{
-        &*node, std::move(shard_ids), output_directory_ / name, {}, options_.is_backup_on_nodes};
-    if (!options_.base_backup_directory.empty()) {
-      part.base_directory = fs::absolute(options_.base_backup_directory) / name;
-    }
+    PartWriter part{&*node, std::move(shard_ids), output_directory_ / name,
+                    options_.is_backup_on_nodes};
     if (part.is_on_node) {
       // The node may see this directory too, and may run as another user.
       fs::create_directory(part.directory);
@@ -409,6 +409,20 @@ class Backup {
         "SELECT pg_drop_replication_slot('mpp_backup_' || pg_backend_pid())");
   }
 
+  // A file of the base may have the bytes of another intact segment. The names of release 0.2.0
+  // contain no checksum, so only the base's manifest shows that.
+  mpp::StoredFile link_or_copy_file(PartWriter& part, const std::string& path,
+                                    uint64_t byte_count) const {
+    const fs::path name = part.directory.filename();
+    const auto entry = base_manifest_.files.find(name / path);
+    if (entry != base_manifest_.files.end() && entry->second.byte_count == byte_count) {
+      mpp::StoredFile file =
+          part.store_file(path, byte_count, fs::absolute(options_.base_backup_directory) / name);
+      if (!file.is_reused || file.summary == entry->second) return file;
+    }
+    return part.store_file(path, byte_count, {});
+  }
+
   void write_part(PartWriter& part, Progress& progress) {
     const fs::path name = part.directory.filename();
     try {
@@ -417,7 +431,7 @@ class Backup {
       part.connection->execute_statement("COMMIT");
       for (const auto& [path, byte_count] : files) progress.expected_bytes += byte_count;
       for (const auto& [path, byte_count] : files) {
-        const mpp::StoredFile file = part.store_file(path, byte_count);
+        const mpp::StoredFile file = link_or_copy_file(part, path, byte_count);
         if (file.summary.byte_count != byte_count) {
           throw_error("file \"{}\" has {} bytes instead of {}", path, file.summary.byte_count,
                       byte_count);
@@ -484,6 +498,8 @@ class Backup {
   const NodeConfig& coordinator_node_;
   const fs::path output_directory_;
   const std::set<std::string> avoided_nodes_;
+  // Has no files for a full backup.
+  const Manifest base_manifest_;
   // Holds the replication slot.
   Connection coordinator_;
   std::vector<PartWriter> parts_;
@@ -518,7 +534,6 @@ void back_up_cluster(const Options& options) {
                   output_directory.string(), server.get_node().name);
     }
   }
-  if (!options.base_backup_directory.empty()) read_manifest(options.base_backup_directory);
   std::set<std::string> avoided_nodes;
   std::optional<Backup> backup;
   backup.emplace(config, options, coordinator->get_node(), output_directory, avoided_nodes);
