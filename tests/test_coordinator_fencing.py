@@ -117,7 +117,8 @@ def test_commits_survive_the_repair_of_a_two_site_partition(hosts):
             for node in [old, *old_side]:
                 old_pauses.enter_context(node.pause())
         hosts.run("start", hosts.standby)
-        hosts.promote()
+        # One of two data nodes cannot confirm the disk of a restarted standby.
+        hosts.promote("--force")
         wait_until(lambda: hosts.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
     with pytest.raises(psycopg.OperationalError):
         hosts.execute(BALANCE, old)

@@ -124,8 +124,8 @@ class Hosts:
         self.nodes.append(self.standby)
         return previous
 
-    def promote(self) -> None:
-        self.run("promote", self.standby)
+    def promote(self, *arguments: str) -> None:
+        self.run("promote", self.standby, *arguments)
         self.coordinator, self.standby = self.standby, self.coordinator
 
     def connect(

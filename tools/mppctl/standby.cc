@@ -77,8 +77,8 @@ void win_election(const ClusterConfig& config, const NodeConfig& node, Connectio
   if (result == "timeout") {
     throw_error(
         "node \"{}\" did not get enough votes of the data nodes\n"
-        "Start or reconnect them. If its partner is certain to stay down, and has not continued "
-        "alone, use --force.",
+        "Start or reconnect them. If its disk is not an old copy, and its partner is certain to "
+        "stay down and has not continued alone, use --force.",
         node.name);
   }
 }

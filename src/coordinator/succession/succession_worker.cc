@@ -188,17 +188,11 @@ bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStat
 }
 
 // An election does not confirm a disk by itself: its voters may be older than the nodes that know a
-// commit, and a standby's positions may come from the WAL of an old disk. Only the operator's
-// promotion with two voters lowers the requirement, because it must succeed with one of them.
+// commit, and a standby's positions may come from the WAL of an old disk.
 void note_role_change(const SuccessionState& previous_state, OperatorCommand command) {
-  const bool was_standby = previous_state.role == SuccessionRole::kStandby;
-  if (!was_standby && previous_state.role != SuccessionRole::kPrimary) return;
-  if (command == OperatorCommand::kForceAlone) {
-    confirm_history();
-  } else if (was_standby && !previous_state.records.empty() &&
-             previous_state.records.back().voters.size() < kMinAutomaticVoterCount) {
-    allow_half_of_nodes();
-  }
+  const bool had_partner = previous_state.role == SuccessionRole::kStandby ||
+                           previous_state.role == SuccessionRole::kPrimary;
+  if (had_partner && command == OperatorCommand::kForceAlone) confirm_history();
 }
 
 class SuccessionWorker final : SuccessionEnvironment {

@@ -155,8 +155,9 @@ bool Succession::is_election_due(const SuccessionObservation& observation,
 bool Succession::run_election(Candidate candidate, const SuccessionObservation& observation) {
   if (!state_.records.empty()) running_election_id_ = state_.records.back().id;
   // The other half of the voters may have stored a commit that an old disk lacks. The operator's
-  // commands with two voters are exempt, because they must succeed with one of them.
-  const bool may_win_tie = observation.is_disk_confirmed || !has_enough_voters();
+  // detachment with two voters is exempt: it supersedes no server, and does not confirm the disk.
+  const bool may_win_tie = observation.is_disk_confirmed ||
+                           (candidate == Candidate::kCoordinator && !has_enough_voters());
   const ElectionResult result = count_all_votes(candidate, may_win_tie);
   const bool is_forced = observation.command == OperatorCommand::kForceAlone;
   has_lost_election_ = result == ElectionResult::kLost && !is_forced;

@@ -93,7 +93,7 @@ class PositionRequests {
   void send_requests() {
     const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
     required_count_ = (listed_nodes.size() + 1) / 2;
-    // One of two nodes can promote a standby with an old disk.
+    // A forced promotion may continue with either half, which should recognize an old disk.
     preferred_count_ = is_standby_configured() ? listed_nodes.size() / 2 + 1 : required_count_;
     stored_count_ = std::ranges::count_if(
         stored_nodes_, [&](NodeIndex index) { return listed_nodes.contains(index); });
