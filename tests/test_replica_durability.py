@@ -15,6 +15,7 @@ from harness.shards import (
     list_segment_files,
     list_shards,
     wait_for_balance,
+    wait_for_removal,
 )
 
 SETTINGS = {"autovacuum": "off", "mpp.scrub_pause": "1h"}
@@ -244,16 +245,79 @@ def test_follower_reclaims_deleted_wide_rows(start_cluster):
     wait_until(lambda: cluster.fetch_value(query) < 1e6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy needs all files of a shard")
-def test_lost_file_leaves_other_tables_their_second_copy(start_cluster):
+def wait_for_damaged_replicas(cluster, nodes):
+    query = "SELECT node FROM mpp.shards WHERE shard = 0 AND state = 'damaged'"
+    wait_until(lambda: set(cluster.execute(query)) == {(node.name,) for node in nodes})
+    query = "SELECT 1 FROM mpp.balance WHERE last_error LIKE '%the table with the storage id%'"
+    wait_until(lambda: cluster.execute(query))
+
+
+def start_node(cluster, node):
+    run_mppctl("start", "--dir", cluster.directory, "--node", node.name, "--timeout=3", check=False)
+
+
+@pytest.mark.parametrize("damage_file", [flip_middle_bit, Path.unlink], ids=["flipped", "missing"])
+def test_lost_file_leaves_other_tables_their_second_copy(start_cluster, damage_file):
     cluster = start_cluster(2, SETTINGS, has_mirrors=True)
     survivor, replaced = cluster.data_nodes
-    cluster.execute(CREATE_NOTES.format("drafts"))
-    cluster.execute(INSERT_NOTES.format("drafts", 1, 20000))
+    for table, row_count in (("drafts", 20000), ("notes", 50)):
+        cluster.execute(CREATE_NOTES.format(table))
+        cluster.execute(INSERT_NOTES.format(table, 1, row_count))
     destroy_disk(replaced)
     (path,) = list_segment_files(survivor)
+    damage_file(path)
+    start_node(cluster, replaced)
+    wait_for_damaged_replicas(cluster, cluster.data_nodes)
+    cluster.execute(INSERT_NOTES.format("notes", 51, 100))
+    with pytest.raises(psycopg.Error, match="segment file"):
+        cluster.execute(READ_NOTES.format("drafts"))
+    assert "because it is damaged" not in cluster.coordinator.read_log()
+    destroy_disk(survivor)
+    assert cluster.execute(READ_NOTES.format("notes")) == [(100, 5050)]
+    wait_for_removal(cluster, survivor)
+    cluster.execute("TRUNCATE drafts")
+    cluster.start()
+    wait_for_balance(cluster)
+    wait_until(lambda: not any(replaced.data_directory.glob("mpp_segments/*.segment*")))
+
+
+def test_returning_node_repairs_a_file_that_was_copied_damaged(start_cluster):
+    cluster = start_cluster(3, {**SETTINGS, "mpp.repair_delay": "1s"}, has_mirrors=True)
+    cluster.execute(CREATE_NOTES.format("notes"))
+    cluster.execute(INSERT_NOTES.format("notes", 1, 20000))
+    damaged, intact, spare = sorted(cluster.data_nodes, key=lambda n: not list_segment_files(n))
+    flip_middle_bit(list_segment_files(damaged)[0])
+    intact.kill()
+    wait_for_damaged_replicas(cluster, [damaged, spare])
+    # The copy takes over in a planned stop, and its damage is still known after a restart.
+    cluster.stop(damaged)
+    spare.kill()
+    start_node(cluster, spare)
+    wait_until(lambda: spare.read_log().count("no replica could supply its rows") > 1)
+    cluster.start()
+    wait_for_balance(cluster)
+    destroy_disk(intact)
+    assert cluster.execute(READ_NOTES.format("notes")) == [(20000, 200010000)]
+
+
+def test_stale_rows_of_a_lost_file_outlast_their_replica(start_cluster):
+    settings = {**SETTINGS, "mpp.segment_file_min_rows": 2000, "mpp.scrub_pause": "1s"}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    damaged, stale = cluster.data_nodes
+    insert_small_batches(cluster)
+    cluster.stop(stale)
+    cluster.execute(INSERT_NOTES.format("notes", 3001, 3900))
+    cluster.execute("VACUUM notes")
+    expected = cluster.execute(READ_NOTES.format("notes"))
+    (path,) = list_segment_files(damaged)
     flip_middle_bit(path)
-    run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
-    query = "SELECT 1 FROM mpp.balance WHERE last_error LIKE '%the table with the storage id%'"
-    wait_until(lambda: 0 in list_shards(cluster, replaced) or cluster.execute(query))
-    assert 0 in list_shards(cluster, replaced)
+    start_node(cluster, stale)
+    wait_for_damaged_replicas(cluster, cluster.data_nodes)
+    salvaged_directory = stale.data_directory / "mpp_segments/salvaged"
+    assert any(salvaged_directory.iterdir())
+    # This restores the file.
+    flip_middle_bit(path)
+    wait_for_balance(cluster)
+    wait_until(lambda: not salvaged_directory.exists())
+    destroy_disk(damaged)
+    assert cluster.execute(READ_NOTES.format("notes")) == expected

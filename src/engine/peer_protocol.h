@@ -77,6 +77,8 @@ struct ReadSegmentBytesReply {
   std::optional<std::string> bytes;
   // By position. Empty unless the verified file is damaged, and its row ids are still known.
   std::vector<RowId> row_ids;
+  // The file has failed that verification.
+  bool is_damaged = false;
 };
 
 // Marks the errors of a transfer that its receiver has not caused.

@@ -26,9 +26,17 @@ struct ReplicaStatus {
   ShardReplica replica;
   // False after ActivateNode::is_disk_outdated. The files then only serve a later copy.
   bool is_complete = false;
-  // A segment has failed its checksums since the engine started.
+  // A segment has failed its checksums since the engine started, or is one of the UnrepairedFiles.
   bool is_damaged = false;
   uint64_t byte_count = 0;
+  uint32_t damaged_file_count = 0;
+  // For each damaged file that is one of the UnrepairedFiles, its table.
+  std::vector<StorageId> unrepaired_storage_ids;
+
+  // Returns whether the replica is damaged, and a copy has already tried to repair all of that.
+  [[nodiscard]] bool is_unrepairable() const {
+    return damaged_file_count > 0 && damaged_file_count == unrepaired_storage_ids.size();
+  }
 };
 
 struct ListReplicasReply {
@@ -60,6 +68,9 @@ struct CopyReplica {
   bool is_last_round = false;
   // They supply the segments that are damaged on the source.
   std::vector<RepairSource> repair_sources;
+  // If they lack a live row of such a segment, the new replica gets the damaged file. Otherwise the
+  // copy then fails.
+  bool keeps_damaged_files = false;
 };
 
 struct SplitPart {

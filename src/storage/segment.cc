@@ -30,12 +30,22 @@ std::string format_checksum_tag(uint32_t checksum) {
   return fmt::format("{}{:08x}", kChecksumLabel, checksum);
 }
 
-// The file names of earlier releases have no checksum.
-bool does_name_match_checksum(std::string_view name, uint32_t checksum) {
+// Returns an empty string for a file name of an earlier release, which has no checksum.
+std::string_view find_checksum_tag(std::string_view name) {
   const size_t end = name.rfind(kSegmentFileExtension);
-  if (end == name.npos || end < kChecksumTagLength) return true;
+  if (end == name.npos || end < kChecksumTagLength) return {};
   const std::string_view tag = name.substr(end - kChecksumTagLength, kChecksumTagLength);
-  return !tag.starts_with(kChecksumLabel) || tag == format_checksum_tag(checksum);
+  return tag.starts_with(kChecksumLabel) ? tag : std::string_view();
+}
+
+bool does_name_match_checksum(std::string_view name, uint32_t checksum) {
+  const std::string_view tag = find_checksum_tag(name);
+  return tag.empty() || tag == format_checksum_tag(checksum);
+}
+
+std::string add_checksum_tag(std::string_view file_name, std::string_view tag) {
+  return fmt::format("{}{}{}", file_name.substr(0, file_name.rfind(kSegmentFileExtension)), tag,
+                     kSegmentFileExtension);
 }
 
 // The verified header, with a cache slot for each column.
@@ -227,8 +237,11 @@ void verify_segment(const std::shared_ptr<const SegmentSource>& source) {
 
 std::string add_checksum_to_file_name(std::string_view file_name, std::string_view bytes) {
   CompactReader header(bytes.substr(kMagic.size() + sizeof kFormatVersion), file_name);
-  return fmt::format("{}{}{}", file_name.substr(0, file_name.rfind(kSegmentFileExtension)),
-                     format_checksum_tag(header.read_uint32()), kSegmentFileExtension);
+  return add_checksum_tag(file_name, format_checksum_tag(header.read_uint32()));
+}
+
+std::string copy_checksum_to_file_name(std::string_view file_name, std::string_view source_name) {
+  return add_checksum_tag(file_name, find_checksum_tag(source_name));
 }
 
 void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage,

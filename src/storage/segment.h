@@ -40,6 +40,8 @@ inline constexpr std::string_view kSegmentFileExtension = ".segment";
 // Inserts the checksum of the segment `bytes` before the extension of `file_name`. Whatever reads a
 // segment under a name that contains the result refuses any other segment.
 std::string add_checksum_to_file_name(std::string_view file_name, std::string_view bytes);
+// The same with the checksum in `source_name`, if that has one.
+std::string copy_checksum_to_file_name(std::string_view file_name, std::string_view source_name);
 
 // These two verify every byte of a segment, and throw Error(kDataCorrupted) or Error(kIoError). The
 // first reads the disk rather than the page cache, and holds one column in memory at a time.

@@ -209,7 +209,8 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
                                                .source = source,
                                                .verifies_local_files = job.verifies_local_files,
                                                .is_last_round = is_last_round,
-                                               .repair_sources = job.repair_sources});
+                                               .repair_sources = job.repair_sources,
+                                               .keeps_damaged_files = job.keeps_damaged_files});
     } else if (job.kind == JobKind::kSplit) {
       send_request(source.node_index, SplitReplica{{job.shard_id, source.replica_id},
                                                    job.parts,

@@ -116,6 +116,7 @@ void ShardController::run_step(ControlTime now) {
 
 void ShardController::retry_jobs() {
   jobs_.clear_failures();
+  tried_repair_nodes_.clear();
   jobs_.set_operator_waiting(true);
   balance_check_time_ = now_ + kBalanceCheckInterval;
 }
@@ -183,6 +184,47 @@ bool ShardController::is_healthy(ShardId shard_id, ReplicaLocation replica) cons
          !is_damaged(shard_id, replica);
 }
 
+const ReplicaStatus& ShardController::get_status(ShardId shard_id, ReplicaLocation replica) const {
+  static const ReplicaStatus kEmptyStatus;
+  return has_reported(shard_id, replica)
+             ? *monitor_.get_node(replica.node_index).find_replica(shard_id)
+             : kEmptyStatus;
+}
+
+bool ShardController::can_take_over(const Shard& shard, ReplicaLocation replica) const {
+  return is_node_usable(replica.node_index) && has_reported(shard.id, replica) &&
+         (!is_damaged(shard.id, replica) ||
+          std::ranges::any_of(shard.replicas, [&](ReplicaLocation other) {
+            return !get_status(shard.id, other).unrepaired_storage_ids.empty();
+          }));
+}
+
+bool ShardController::can_repair(const Shard& shard, ReplicaLocation damaged,
+                                 ReplicaLocation source) const {
+  if (source == damaged || !is_node_usable(source.node_index) || !has_reported(shard.id, source))
+    return false;
+  if (!is_damaged(shard.id, source)) return true;
+  const ReplicaStatus& status = get_status(shard.id, damaged);
+  // Two damaged replicas rarely lack the same file. The follower is copied first, from its own
+  // intact files and those of the leader.
+  if (source == shard.replicas[0])
+    return !status.is_unrepairable() || has_untried_repair_source(shard, damaged);
+  const ReplicaStatus& source_status = get_status(shard.id, source);
+  return !status.is_unrepairable() && source_status.is_unrepairable() &&
+         (!status.is_complete || status.damaged_file_count > source_status.damaged_file_count);
+}
+
+// A target is not counted, because its own copy uses its files.
+bool ShardController::has_untried_repair_source(const Shard& shard, ReplicaLocation damaged) const {
+  const auto tried = tried_repair_nodes_.find({damaged.node_index, shard.id});
+  const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
+  return std::ranges::any_of(list_repair_sources(shard, damaged), [&](const RepairSource& source) {
+    return shard.find_replica(source.node_index) == nullptr &&
+           !contains_node(targets, source.node_index) &&
+           (tried == tried_repair_nodes_.end() || !tried->second.contains(source.node_index));
+  });
+}
+
 // An eviction for latency must not add to another node's outage. A partition is an outage itself.
 bool ShardController::is_node_redundant(NodeIndex node_index) const {
   const size_t min_count = monitor_.get_node(node_index).connection.is_partitioned
@@ -190,7 +232,7 @@ bool ShardController::is_node_redundant(NodeIndex node_index) const {
                                : std::max<size_t>(copy_count_ - 1, 1);
   return std::ranges::all_of(editor_.get_next().map.shards, [&](const Shard& shard) {
     const size_t count = std::ranges::count_if(shard.replicas, [&](ReplicaLocation other) {
-      return other.node_index != node_index && is_healthy(shard.id, other) &&
+      return other.node_index != node_index && can_take_over(shard, other) &&
              monitor_.has_recent_report(other.node_index);
     });
     return count >= min_count || shard.find_replica(node_index) == nullptr;
@@ -237,8 +279,8 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
   };
   for (const ReplicaLocation replica : std::vector(shard.replicas)) {
     const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
-    const auto remove_if_other = [&](std::string_view reason, const auto& can_take_over) {
-      const auto other = std::ranges::find_if(shard.replicas, can_take_over);
+    const auto remove_if_other = [&](std::string_view reason, const auto& is_successor) {
+      const auto other = std::ranges::find_if(shard.replicas, is_successor);
       if (other == shard.replicas.end()) return;
       if (replica == shard.replicas[0]) editor_.change_leader(shard.id, other->node_index);
       remove_replica(shard, replica.node_index, reason);
@@ -250,18 +292,19 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
         return has_answered_since(other.node_index, node.down_time) &&
                has_reported(shard.id, other);
       });
-    } else if (node.is_stalled || (node.is_answering() && is_damaged(shard.id, replica))) {
-      // Two damaged replicas rarely lack the same file. The follower is copied first, from its own
-      // intact files and those of the leader.
-      const bool can_leader_supply = !node.is_stalled && is_node_usable(shard.get_leader_node()) &&
-                                     replica != shard.replicas[0] &&
-                                     has_reported(shard.id, shard.replicas[0]);
-      remove_if_other(node.is_stalled ? "its disk hangs, or the node is silent" : "it is damaged",
-                      [&](ReplicaLocation other) {
-                        return (is_healthy(shard.id, other) ||
-                                (can_leader_supply && other == shard.replicas[0])) &&
-                               monitor_.try_confirm_removal(shard.id, replica, other);
-                      });
+    } else if (node.is_stalled) {
+      remove_if_other("its disk hangs, or the node is silent", [&](ReplicaLocation other) {
+        return can_take_over(shard, other) &&
+               monitor_.try_confirm_removal(shard.id, replica, other);
+      });
+    } else if (node.is_answering() && is_damaged(shard.id, replica) &&
+               std::ranges::any_of(shard.replicas, [&](ReplicaLocation other) {
+                 return can_repair(shard, replica, other);
+               })) {
+      remove_if_other("it is damaged", [&](ReplicaLocation other) {
+        return can_repair(shard, replica, other) &&
+               monitor_.try_confirm_removal(shard.id, replica, other);
+      });
     } else if (const auto vote =
                    missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
                vote != missing_votes_.end() && node.is_answering() &&
@@ -274,7 +317,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
       unreachable_followers_.emplace(replica.node_index, shard.id);
       if (node.connection.is_partition_suspected)
         cut_links_.emplace(replica.node_index, shard.get_leader_node());
-    } else if (node.is_cut_off() && is_healthy(shard.id, shard.replicas[0]) &&
+    } else if (node.is_cut_off() && can_take_over(shard, shard.replicas[0]) &&
                cut_links_.contains({replica.node_index, shard.get_leader_node()}) &&
                monitor_.try_confirm_removal(shard.id, replica, shard.replicas[0])) {
       remove_replica(shard, replica.node_index, "the node is cut off from the leader");
@@ -282,7 +325,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
       // Two nodes allow no eviction, and each shard's first write would wait for the same link.
       remove_if_other("the node is cut off from another one", [&](ReplicaLocation other) {
         return cut_links_.contains({replica.node_index, other.node_index}) &&
-               is_healthy(shard.id, other) &&
+               can_take_over(shard, other) &&
                !monitor_.get_node(other.node_index).connection.is_partition_suspected &&
                monitor_.try_confirm_removal(shard.id, replica, other);
       });
@@ -296,7 +339,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
 void ShardController::replace_cut_off_leader(const Shard& shard) {
   if (!monitor_.get_node(shard.get_leader_node()).is_cut_off()) return;
   const auto follower = std::ranges::find_if(shard.replicas, [&](ReplicaLocation replica) {
-    return is_healthy(shard.id, replica) &&
+    return can_take_over(shard, replica) &&
            !monitor_.get_node(replica.node_index).connection.is_partitioned;
   });
   if (follower == shard.replicas.end()) return;
@@ -445,21 +488,26 @@ void ShardController::start_copies(const Shard& shard) {
         jobs_.count_transfers(source.node_index) >= kMaxTransferCount)
       return;
     const NodeMonitor::Node& target_node = monitor_.get_node(target);
-    const auto get_status = [&](const NodeMonitor::Node& node) {
+    const auto get_reported_status = [&](const NodeMonitor::Node& node) {
       const ReplicaStatus* status = node.find_replica(shard.id);
       return status == nullptr ? ReplicaStatus{} : *status;
     };
-    const ReplicaStatus old_replica = get_status(target_node);
+    const ReplicaStatus old_replica = get_reported_status(target_node);
     ShardJob job{JobKind::kCopy,
                  shard.id,
                  target,
                  {source},
-                 old_replica.is_damaged || !old_replica.is_complete,
+                 old_replica.is_damaged || !old_replica.is_complete ||
+                     !get_status(shard.id, source).unrepaired_storage_ids.empty(),
                  list_repair_sources(shard, source)};
+    // One damaged file must not keep the shard's other rows and its new commits at fewer copies.
+    job.keeps_damaged_files = shard.id == kReplicatedShardId || shard.replicas.size() < copy_count_;
     if (target_node.report.free_disk_bytes + old_replica.byte_count <
-        get_status(source_node).byte_count) {
+        get_reported_status(source_node).byte_count) {
       jobs_.record_failure(job, "the node has too little free disk space");
     } else {
+      std::set<NodeIndex>& tried_nodes = tried_repair_nodes_[{target, shard.id}] = {};
+      for (const RepairSource& tried : job.repair_sources) tried_nodes.insert(tried.node_index);
       jobs_.start_job(std::move(job));
     }
   }
@@ -475,7 +523,9 @@ void ShardController::start_leader_change(const Shard& shard) {
   for (const ReplicaLocation replica : shard.replicas) candidates.push_back(replica.node_index);
   const auto leader = std::ranges::find_if(candidates, [&](NodeIndex node_index) {
     const ReplicaLocation* replica = shard.find_replica(node_index);
-    return replica != nullptr && is_healthy(shard.id, *replica) &&
+    return replica != nullptr &&
+           (is_node_usable(shard.get_leader_node()) ? is_healthy(shard.id, *replica)
+                                                    : can_take_over(shard, *replica)) &&
            editor_.get_next().map.replicated_shard.find_replica(node_index) != nullptr;
   });
   // A leader that does not answer is replaced by its removal, after the delay for that.
@@ -493,7 +543,7 @@ void ShardController::start_leader_change(const Shard& shard) {
 }
 
 void ShardController::remove_surplus_replicas(const Shard& shard) {
-  if (!is_healthy(shard.id, shard.replicas[0])) return;
+  if (!can_take_over(shard, shard.replicas[0])) return;
   const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
   for (size_t index = shard.replicas.size() - 1; index > 0; --index) {
     const NodeIndex node_index = shard.replicas[index].node_index;
@@ -584,7 +634,15 @@ ControlSummary ShardController::make_summary() const {
       is_balanced &= is_healthy(shard->id, replica);
       summary.nodes[replica.node_index].has_replaceable_replica |= std::ranges::any_of(
           shard->replicas,
-          [&](ReplicaLocation other) { return other != replica && is_healthy(shard->id, other); });
+          [&](ReplicaLocation other) { return other != replica && can_take_over(*shard, other); });
+      const std::vector<StorageId>& storage_ids =
+          get_status(shard->id, replica).unrepaired_storage_ids;
+      if (summary.last_error.empty() && !storage_ids.empty()) {
+        summary.last_error = fmt::format(
+            "a segment file of {} is corrupt; no replica has its rows, which belong to the table "
+            "with the storage id {}",
+            describe_shard(shard->id), storage_ids.front());
+      }
       add_replica(shard->id, replica.node_index, replica == shard->replicas[0],
                   is_missing(shard->id, replica)   ? ReplicaState::kStale
                   : is_damaged(shard->id, replica) ? ReplicaState::kDamaged

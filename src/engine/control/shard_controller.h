@@ -59,6 +59,15 @@ class ShardController {
   [[nodiscard]] bool is_damaged(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_node_usable(NodeIndex node_index) const;
   [[nodiscard]] bool is_healthy(ShardId shard_id, ReplicaLocation replica) const;
+  // Returns an empty status unless has_reported() is true.
+  [[nodiscard]] const ReplicaStatus& get_status(ShardId shard_id, ReplicaLocation replica) const;
+  // Returns whether the replica may replace one whose node stops, hangs or is cut off. That needs a
+  // healthy one, unless the shard has a file that no copy could repair.
+  [[nodiscard]] bool can_take_over(const Shard& shard, ReplicaLocation replica) const;
+  // Returns whether a new copy from `source` may lessen the damage of `damaged`.
+  [[nodiscard]] bool can_repair(const Shard& shard, ReplicaLocation damaged,
+                                ReplicaLocation source) const;
+  [[nodiscard]] bool has_untried_repair_source(const Shard& shard, ReplicaLocation damaged) const;
   // Returns whether the node's shards keep enough replicas for its eviction.
   [[nodiscard]] bool is_node_redundant(NodeIndex node_index) const;
   [[nodiscard]] std::vector<NodeIndex> get_targets(const ClusterLayout& layout,
@@ -107,6 +116,8 @@ class ShardController {
   std::set<std::pair<NodeIndex, ShardId>> unreachable_followers_;
   // A partitioned node, and a leader whose write set it has missed during this partition.
   std::set<std::pair<NodeIndex, NodeIndex>> cut_links_;
+  // By target, the nodes that were repair sources of the latest copy of the shard.
+  std::map<std::pair<NodeIndex, ShardId>, std::set<NodeIndex>> tried_repair_nodes_;
   std::map<std::pair<NodeIndex, ShardId>, UnlistedReplica> unlisted_replicas_;
 };
 

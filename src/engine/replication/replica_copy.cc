@@ -40,8 +40,8 @@ CopyRound::CopyRound(ReplicationEnvironment& environment, StagingArea& staging,
   lock.unlock();
   const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
   for (const auto& stored : segments) {
-    if (!damaged_names.contains(stored->metadata.file_name))
-      old_segments_[get_content_key(*stored)] = stored;
+    const bool is_damaged = damaged_names.contains(stored->metadata.file_name);
+    (is_damaged ? damaged_old_segments_ : old_segments_)[get_content_key(*stored)] = stored;
   }
 }
 
@@ -91,23 +91,66 @@ std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentRefe
   return stored;
 }
 
-SegmentPart CopyRound::obtain_or_rebuild_segment(const SegmentReference& reference,
-                                                 StorageId storage_id) {
+// The node's own file is preferred, because it may only be unreadable for a while.
+std::shared_ptr<const StoredSegment> CopyRound::keep_damaged_file(
+    const SegmentReference& reference, StorageId storage_id, const ReadSegmentBytesReply& reply) {
+  auto stored = damaged_old_segments_[reference.content_key].lock();
+  if (!stored) stored = old_segments_[reference.content_key].lock();
+  if (!stored || !have_same_row_range(stored->metadata, reference.metadata))
+    stored = environment_.builder.import_damaged_file(reference.metadata, reply.bytes.value_or(""),
+                                                      reply.row_ids);
+  environment_.files.mark_unrepaired(stored->metadata.file_name);
+  NodeStore::Lock lock = environment_.store.acquire_lock();
+  const std::optional<ReplicaRecord> old = find_old_replica();
+  lock.unlock();
+  if (old) salvage_overlapping_segments(environment_, {old->replica, storage_id}, stored->metadata);
+  return stored;
+}
+
+StagingArea::Entry CopyRound::obtain_or_rebuild_segment(const SegmentReference& reference,
+                                                        StorageId storage_id) {
+  const PositionSet all_positions = make_position_range(reference.metadata.row_count);
+  auto parts = std::make_shared<SegmentParts>();
   try {
-    return {obtain_segment(reference), make_position_range(reference.metadata.row_count)};
+    parts->push_back({obtain_segment(reference), all_positions});
+    return parts->front().stored ? parts : nullptr;
   } catch (const DamagedSourceError& error) {
-    SegmentPart part =
-        repair_segment(environment_, request_.repair_sources, storage_id, reference, error.row_ids);
-    if (!part.stored) {
+    const auto [part, source_error] = repair_segment(environment_, request_.repair_sources,
+                                                     storage_id, reference, error.reply.row_ids);
+    parts->push_back(part);
+    if (part.stored) byte_count_ += part.stored->metadata.byte_count;
+    if (part.positions.cardinality() == reference.metadata.row_count) return parts;
+    if (request_.keeps_damaged_files && error.reply.is_damaged && !source_error) {
+      parts->push_back({keep_damaged_file(reference, storage_id, error.reply), all_positions});
+    } else if (!part.stored) {
       ErrorInfo info = error.get_info();
       info.message +=
           fmt::format("; no replica has its rows, which belong to the table with the storage id {}",
                       storage_id);
+      if (source_error) info.message += "; one could not be read: " + source_error->message;
       throw Error(std::move(info));
     }
-    byte_count_ += part.stored->metadata.byte_count;
-    return part;
+    return parts;
   }
+}
+
+StagingArea::Entry CopyRound::stage_segment(const SegmentReference& reference,
+                                            StorageId storage_id) {
+  // A later copy takes over the staged segments, but may have more sources for an incomplete one.
+  const std::string incomplete_key =
+      fmt::format("{}/{}", reference.content_key, request_.replica.replica_id);
+  StagingArea::Entry complete;
+  const auto incomplete = staging_.get_or_make_entry(request_.replica, incomplete_key, [&] {
+    StagingArea::Entry entry;
+    complete = staging_.get_or_make_entry(request_.replica, reference.content_key, [&] {
+      entry = obtain_or_rebuild_segment(reference, storage_id);
+      return entry && entry->front().positions.cardinality() == reference.metadata.row_count
+                 ? entry
+                 : nullptr;
+    });
+    return complete ? nullptr : entry;
+  });
+  return complete ? complete : incomplete;
 }
 
 bool CopyRound::import_segment(const SegmentReference& reference, StorageId storage_id,
@@ -116,27 +159,28 @@ bool CopyRound::import_segment(const SegmentReference& reference, StorageId stor
     segment.stored = obtain_segment(reference);
     return true;
   }
-  const auto entry = staging_.get_or_make_entry(request_.replica, reference.content_key, [&] {
-    const SegmentPart part = obtain_or_rebuild_segment(reference, storage_id);
-    return part.stored ? std::make_shared<const SegmentParts>(1, part) : nullptr;
-  });
+  const StagingArea::Entry entry = stage_segment(reference, storage_id);
   if (!entry) return false;
-  // Equal bytes in two tables may come with different designs.
-  const SegmentPart& part = entry->front();
-  auto stored = std::make_shared<StoredSegment>(part.stored->metadata, part.stored->segment,
-                                                part.stored->record_bytes);
-  stored->metadata.design = reference.metadata.design;
-  segment.stored = std::move(stored);
   // Only the last round's manifest tells which rows are dead.
+  if (!request_.is_last_round) return true;
   const uint32_t row_count = reference.metadata.row_count;
-  if (!request_.is_last_round || segment.stored->metadata.row_count == row_count) return true;
-  if ((part.positions | segment.versions.get_dead_positions()).cardinality() < row_count) {
+  const auto part = std::ranges::find_if(*entry, [&](const SegmentPart& candidate) {
+    return candidate.stored &&
+           (candidate.positions | segment.versions.get_dead_positions()).cardinality() == row_count;
+  });
+  if (part == entry->end()) {
     throw_error(sqlstate::kDataCorrupted,
                 "segment file \"{}\" of the source is damaged, and no other replica has all its "
                 "rows, which belong to the table with the storage id {}",
                 reference.metadata.file_name, storage_id);
   }
-  segment.versions = select_versions(segment.versions, row_count, part.positions);
+  // Equal bytes in two tables may come with different designs.
+  auto stored = std::make_shared<StoredSegment>(part->stored->metadata, part->stored->segment,
+                                                part->stored->record_bytes);
+  stored->metadata.design = reference.metadata.design;
+  if (stored->metadata.row_count != row_count)
+    segment.versions = select_versions(segment.versions, row_count, part->positions);
+  segment.stored = std::move(stored);
   return true;
 }
 

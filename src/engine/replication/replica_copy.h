@@ -12,7 +12,8 @@ class CopyRound {
   CopyRound(ReplicationEnvironment& environment, StagingArea& staging, const Requester& requester,
             const CopyReplica& request);
 
-  // Returns nullopt if the source has removed a segment of `manifest` meanwhile. Throws Error.
+  // Returns nullopt if the source has removed a segment of `manifest` meanwhile. Only the last
+  // round's image has its segments. Throws Error.
   std::optional<ReplicaImage> import_manifest(const ReplicaManifest& manifest);
   // Returns the size of the segments that were fetched or rebuilt.
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
@@ -24,7 +25,15 @@ class CopyRound {
   [[nodiscard]] bool is_reusable(const StoredSegment& stored,
                                  const SegmentReference& reference) const;
   std::shared_ptr<const StoredSegment> obtain_segment(const SegmentReference& reference);
-  SegmentPart obtain_or_rebuild_segment(const SegmentReference& reference, StorageId storage_id);
+  // The first part has the rows that were found. If some were not, and the request allows it, a
+  // second part has the damaged file. Returns null if the source has removed the segment.
+  StagingArea::Entry obtain_or_rebuild_segment(const SegmentReference& reference,
+                                               StorageId storage_id);
+  // The same, but reuses the result of an earlier round.
+  StagingArea::Entry stage_segment(const SegmentReference& reference, StorageId storage_id);
+  std::shared_ptr<const StoredSegment> keep_damaged_file(const SegmentReference& reference,
+                                                         StorageId storage_id,
+                                                         const ReadSegmentBytesReply& reply);
   // Returns false if the source has removed the segment.
   bool import_segment(const SegmentReference& reference, StorageId storage_id,
                       SegmentImage& segment);
@@ -35,6 +44,8 @@ class CopyRound {
   const CopyReplica& request_;
   // The old replica's segments without known damage, by content key.
   std::map<std::string, std::weak_ptr<const StoredSegment>> old_segments_;
+  // Its other segments.
+  decltype(old_segments_) damaged_old_segments_;
   uint64_t byte_count_ = 0;
 };
 

@@ -53,9 +53,16 @@ void ReplicaService::handle(const Requester& requester, ListReplicas request) {
     const NodeStore::Lock lock = store_.acquire_lock();
     for (const auto& [replica, is_complete] : store_.list_replicas()) {
       ReplicaStatus status{replica, is_complete};
-      for (const auto& stored : store_.list_segments(replica)) {
-        status.byte_count += stored->metadata.byte_count;
-        status.is_damaged |= damaged_names.contains(stored->metadata.file_name);
+      for (const auto& [table_id, table] : store_.get_tables(replica)) {
+        for (const auto& [segment_id, segment] : table.get_segments()) {
+          const SegmentMetadata& metadata = segment.stored->metadata;
+          status.byte_count += metadata.byte_count;
+          if (!damaged_names.contains(metadata.file_name)) continue;
+          status.is_damaged = true;
+          ++status.damaged_file_count;
+          if (environment_.files.is_unrepaired(metadata.file_name))
+            status.unrepaired_storage_ids.push_back(table_id.storage_id);
+        }
       }
       reply.replicas.push_back(status);
     }
@@ -83,7 +90,8 @@ void ReplicaService::handle(const Requester& requester, ReadSegmentBytes request
     if (!stored || stored->metadata.file_name.empty() ||
         is_file_intact(environment_.files, *stored))
       return ReadSegmentBytesReply{};
-    return ReadSegmentBytesReply{.row_ids = salvage_row_ids(environment_.files, *stored)};
+    return ReadSegmentBytesReply{.row_ids = salvage_row_ids(environment_.files, *stored),
+                                 .is_damaged = true};
   });
 }
 

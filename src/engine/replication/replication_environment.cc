@@ -3,12 +3,11 @@
 namespace mpp {
 namespace {
 
-std::vector<RowId> request_verification(PeerClient& peers, NodeIndex source_node,
-                                        const std::string& content_key) {
+ReadSegmentBytesReply request_verification(PeerClient& peers, NodeIndex source_node,
+                                           const std::string& content_key) {
   try {
     const ReadSegmentBytes request{.content_key = content_key, .verifies_file = true};
-    return peers.await_reply<ReadSegmentBytesReply>(peers.send_request(source_node, request))
-        .row_ids;
+    return peers.await_reply<ReadSegmentBytesReply>(peers.send_request(source_node, request));
   } catch (const Error&) {
     // The caller reports the damage, and its next transfer repeats this request.
     return {};
@@ -29,8 +28,9 @@ std::shared_ptr<const StoredSegment> ReplicationEnvironment::fetch_segment(
     if (info.sqlstate != sqlstate::kDataCorrupted && (info.sqlstate != sqlstate::kIoError || bytes))
       throw;
     info.hint = kFailedSourceHint;
-    throw DamagedSourceError(std::move(info),
-                             request_verification(peers, source_node, reference.content_key));
+    ReadSegmentBytesReply reply = request_verification(peers, source_node, reference.content_key);
+    reply.bytes = std::move(bytes);
+    throw DamagedSourceError(std::move(info), std::move(reply));
   }
 }
 

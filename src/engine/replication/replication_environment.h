@@ -11,11 +11,11 @@ namespace mpp {
 
 // Another node could not read a segment, or has sent damaged bytes.
 struct DamagedSourceError : Error {
-  DamagedSourceError(ErrorInfo info, std::vector<RowId> source_row_ids)
-      : Error(std::move(info)), row_ids(std::move(source_row_ids)) {}
+  DamagedSourceError(ErrorInfo info, ReadSegmentBytesReply source_reply)
+      : Error(std::move(info)), reply(std::move(source_reply)) {}
 
-  // See ReadSegmentBytesReply.
-  std::vector<RowId> row_ids;
+  // The result of the source's verification, with the damaged bytes if all have arrived.
+  ReadSegmentBytesReply reply;
 };
 
 // The parts of a node that the services of this directory use.

@@ -12,20 +12,16 @@
 namespace mpp {
 namespace {
 
-// Returns the rows of the segment that have one of `row_ids`, or none if it is damaged.
+// Returns the rows of the segment that have one of `row_ids`. Throws Error.
 NumberedRows read_matching_rows(const StoredSegment& stored, const RowIdSet& row_ids) {
-  try {
-    const std::vector<uint32_t> positions = row_ids.find_by_row_id(stored);
-    if (positions.empty()) return {};
-    NumberedRows rows{.batch = {.row_count = static_cast<uint32_t>(positions.size())}};
-    for (const ColumnSchema& column : stored.segment->get_columns()) {
-      rows.add_column(column.column_number,
-                      flatten_vector(stored.segment->read_rows(column, positions)));
-    }
-    return rows;
-  } catch (const Error&) {
-    return {};
+  const std::vector<uint32_t> positions = row_ids.find_by_row_id(stored);
+  if (positions.empty()) return {};
+  NumberedRows rows{.batch = {.row_count = static_cast<uint32_t>(positions.size())}};
+  for (const ColumnSchema& column : stored.segment->get_columns()) {
+    rows.add_column(column.column_number,
+                    flatten_vector(stored.segment->read_rows(column, positions)));
   }
+  return rows;
 }
 
 // Collects rows by their ids from any segments.
@@ -95,9 +91,10 @@ std::vector<SegmentImage> list_local_segments(NodeStore& store, TableId table_id
   return image ? std::move(image->segments) : std::vector<SegmentImage>();
 }
 
-// A source that fails is skipped, here and in the next function. The copy then reports the damage.
+// A source that fails is skipped, here and in the next function. See RepairResult::source_error.
 std::vector<RemoteSegment> list_remote_segments(PeerClient& peers, RepairSource source,
-                                                StorageId storage_id) {
+                                                StorageId storage_id,
+                                                std::optional<ErrorInfo>& source_error) {
   try {
     auto manifest = peers.await_reply<ReplicaManifest>(
         peers.send_request(source.node_index, GetReplicaManifest{source.replica}));
@@ -108,16 +105,22 @@ std::vector<RemoteSegment> list_remote_segments(PeerClient& peers, RepairSource 
         segments.push_back({source.node_index, std::move(segment.segment)});
     }
     return segments;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    source_error = error.get_info();
     return {};
   }
 }
 
 std::shared_ptr<const StoredSegment> try_fetch_segment(const ReplicationEnvironment& environment,
-                                                       const RemoteSegment& segment) {
+                                                       const RemoteSegment& segment,
+                                                       std::optional<ErrorInfo>& source_error) {
   try {
     return environment.fetch_segment(segment.node_index, segment.reference);
-  } catch (const Error&) {
+  } catch (const DamagedSourceError& error) {
+    if (!error.reply.is_damaged) source_error = error.get_info();
+    return nullptr;
+  } catch (const Error& error) {
+    source_error = error.get_info();
     return nullptr;
   }
 }
@@ -156,9 +159,10 @@ bool have_same_row_range(const SegmentMetadata& first, const SegmentMetadata& se
          first.max_row_id == second.max_row_id;
 }
 
-SegmentPart repair_segment(const ReplicationEnvironment& environment,
-                           std::span<const RepairSource> sources, StorageId storage_id,
-                           const SegmentReference& damaged, std::span<const RowId> row_ids) {
+RepairResult repair_segment(const ReplicationEnvironment& environment,
+                            std::span<const RepairSource> sources, StorageId storage_id,
+                            const SegmentReference& damaged, std::span<const RowId> row_ids) {
+  std::optional<ErrorInfo> source_error;
   std::vector<SegmentImage> local_segments;
   std::vector<RemoteSegment> remote_segments;
   for (const RepairSource& source : sources) {
@@ -166,7 +170,7 @@ SegmentPart repair_segment(const ReplicationEnvironment& environment,
       std::ranges::move(list_local_segments(environment.store, {source.replica, storage_id}),
                         std::back_inserter(local_segments));
     } else {
-      std::ranges::move(list_remote_segments(environment.peers, source, storage_id),
+      std::ranges::move(list_remote_segments(environment.peers, source, storage_id, source_error),
                         std::back_inserter(remote_segments));
     }
   }
@@ -175,18 +179,54 @@ SegmentPart repair_segment(const ReplicationEnvironment& environment,
         !have_same_row_range(remote.reference.metadata, damaged.metadata)) {
       continue;
     }
-    if (auto stored = try_fetch_segment(environment, remote))
-      return {std::move(stored), make_position_range(damaged.metadata.row_count)};
+    if (auto stored = try_fetch_segment(environment, remote, source_error))
+      return {{std::move(stored), make_position_range(damaged.metadata.row_count)}};
   }
   RowCollector collector(row_ids, damaged.metadata);
+  const auto collect_rows = [&](const StoredSegment& stored) {
+    try {
+      collector.add_segment(stored);
+    } catch (const Error& error) {
+      if (std::ranges::count(environment.files.list_damaged_files(), stored.metadata.file_name,
+                             &DamagedFile::file_name) == 0)
+        source_error = error.get_info();
+    }
+  };
   for (const SegmentImage& local : local_segments) {
-    if (collector.may_need(local.stored->metadata)) collector.add_segment(*local.stored);
+    if (collector.may_need(local.stored->metadata)) collect_rows(*local.stored);
   }
   for (const RemoteSegment& remote : remote_segments) {
     if (!collector.may_need(remote.reference.metadata)) continue;
-    if (const auto stored = try_fetch_segment(environment, remote)) collector.add_segment(*stored);
+    if (const auto stored = try_fetch_segment(environment, remote, source_error))
+      collect_rows(*stored);
   }
-  return collector.build_part(environment.builder, storage_id);
+  return {collector.build_part(environment.builder, storage_id), source_error};
+}
+
+void salvage_overlapping_segments(const ReplicationEnvironment& environment, TableId table_id,
+                                  const SegmentMetadata& damaged) {
+  std::vector<std::shared_ptr<const StoredSegment>> segments;
+  NodeStore::Lock lock = environment.store.acquire_lock();
+  if (const Table* table = environment.store.find_table(table_id)) {
+    for (const auto& [segment_id, segment] : table->get_segments()) {
+      const SegmentMetadata& metadata = segment.stored->metadata;
+      if (metadata.min_row_id <= damaged.max_row_id && damaged.min_row_id <= metadata.max_row_id &&
+          metadata.file_name != damaged.file_name)
+        segments.push_back(segment.stored);
+    }
+  }
+  lock.unlock();
+  SalvagedFiles& salvaged_files = environment.files.get_salvaged_files();
+  for (const auto& stored : segments) {
+    if (stored->metadata.file_name.empty()) {
+      environment.files.check_free_space(stored->record_bytes.size());
+      salvaged_files.write_file(
+          fmt::format("{}{}", get_content_key(*stored), kSegmentFileExtension),
+          stored->record_bytes);
+    } else {
+      salvaged_files.link_file(stored->metadata.file_name);
+    }
+  }
 }
 
 }  // namespace mpp

@@ -19,12 +19,23 @@ std::vector<RowId> salvage_row_ids(const SegmentFiles& files, const StoredSegmen
 // this check too.
 bool have_same_row_range(const SegmentMetadata& first, const SegmentMetadata& second);
 
+struct RepairResult {
+  SegmentPart part;
+  // Set if a source has failed for another reason than damage, so that it may have further rows.
+  std::optional<ErrorInfo> source_error;
+};
+
 // Returns a local copy of the damaged segment: a file of `sources` with the same content key, or
 // else those of `row_ids` that they have, in the same order. SegmentPart::positions are the indexes
 // of the found rows, and SegmentPart::stored is null if there are none. Throws Error if the result
 // cannot be written.
-SegmentPart repair_segment(const ReplicationEnvironment& environment,
-                           std::span<const RepairSource> sources, StorageId storage_id,
-                           const SegmentReference& damaged, std::span<const RowId> row_ids);
+RepairResult repair_segment(const ReplicationEnvironment& environment,
+                            std::span<const RepairSource> sources, StorageId storage_id,
+                            const SegmentReference& damaged, std::span<const RowId> row_ids);
+
+// Adds the segments of a local table that may have rows of `damaged` to the SalvagedFiles, except
+// `damaged` itself.
+void salvage_overlapping_segments(const ReplicationEnvironment& environment, TableId table_id,
+                                  const SegmentMetadata& damaged);
 
 }  // namespace mpp

@@ -22,7 +22,7 @@ struct NodeProcess : SingleThreadedStore {
 
   // All segments are small enough to travel in their references.
   std::shared_ptr<const StoredSegment> import_segment(const SegmentReference& reference) const {
-    return builder.import_segment(reference.metadata, reference.bytes);
+    return builder.import_segment(reference.metadata, std::string(reference.bytes));
   }
 
   // Of the coordinator connection that has activated the node, or 0.

@@ -10,8 +10,11 @@ std::vector<RowId> read_row_ids(const Segment& segment) {
   return {column.get_values<RowId>(), column.get_values<RowId>() + column.row_count};
 }
 
-std::string encode_row_id_file(const std::filesystem::path& segment_path) {
-  const Vector row_ids = make_row_id_vector(read_row_ids(*Segment::open_file(segment_path)));
+std::string encode_row_id_file(const std::filesystem::path& segment_path,
+                               std::span<const RowId> known_row_ids) {
+  const Vector row_ids = known_row_ids.empty()
+                             ? make_row_id_vector(read_row_ids(*Segment::open_file(segment_path)))
+                             : make_row_id_vector(known_row_ids);
   const Batch rows{.columns = {row_ids}, .row_count = row_ids.row_count};
   return segment_path.filename().string() + encode_segment({&kRowIdColumn, 1}, rows, {});
 }

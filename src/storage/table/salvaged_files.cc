@@ -32,6 +32,28 @@ void SalvagedFiles::add_files(std::span<const std::string> file_names) {
   file_names_.insert(file_names.begin(), file_names.end());
 }
 
+void SalvagedFiles::create_directory() const {
+  if (fs::create_directory(directory_)) flush_path(directory_.parent_path());
+}
+
+void SalvagedFiles::link_file(const std::string& file_name) {
+  const fs::path source_path = directory_.parent_path() / file_name;
+  if (!fs::exists(source_path)) return;
+  create_directory();
+  if (!fs::exists(directory_ / file_name))
+    fs::create_hard_link(source_path, directory_ / file_name);
+  flush_path(directory_);
+  const MutexLock lock(mutex_);
+  file_names_.insert(file_name);
+}
+
+void SalvagedFiles::write_file(const std::string& file_name, std::string_view bytes) {
+  create_directory();
+  replace_file_durably(directory_ / file_name, bytes);
+  const MutexLock lock(mutex_);
+  file_names_.insert(file_name);
+}
+
 void SalvagedFiles::remove_files() {
   {
     const MutexLock lock(mutex_);

@@ -10,8 +10,9 @@
 
 namespace mpp {
 
-// The segment files whose records a node has lost. One of them may be the last intact copy of its
-// rows, so they stay in a directory of their own until every shard has been copied and verified.
+// The segment files whose records a node has lost, or whose replica a damaged one has replaced. One
+// of them may be the last intact copy of its rows, so they stay in a directory of their own until
+// every shard has been copied and verified.
 // Thread-safe. Methods throw if the disk fails.
 class SalvagedFiles {
  public:
@@ -19,12 +20,17 @@ class SalvagedFiles {
 
   // Moves the files out of the segment directory, and returns when that survives a power loss.
   void add_files(std::span<const std::string> file_names);
+  // Adds a hard link to a file of the segment directory, unless that file is missing.
+  void link_file(const std::string& file_name);
+  void write_file(const std::string& file_name, std::string_view bytes);
   void remove_files();
 
   [[nodiscard]] bool has_files() const;
   [[nodiscard]] std::vector<std::filesystem::path> list_paths(const std::string& content_key) const;
 
  private:
+  void create_directory() const;
+
   const std::filesystem::path directory_;
   mutable Mutex mutex_;
   std::set<std::string> file_names_ ABSL_GUARDED_BY(mutex_);

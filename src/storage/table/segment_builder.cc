@@ -252,7 +252,7 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
 }
 
 std::shared_ptr<const StoredSegment> SegmentBuilder::import_segment(SegmentMetadata metadata,
-                                                                    std::string bytes) const {
+                                                                    std::string&& bytes) const {
   verify_segment_bytes(bytes, fmt::format("the received segment \"{}\"", metadata.file_name));
   if (!metadata.file_name.empty())
     metadata.file_name = make_file_name(0, get_content_key({metadata}));
@@ -284,6 +284,18 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::try_import_salvaged_file(
     }
   }
   return nullptr;
+}
+
+std::shared_ptr<const StoredSegment> SegmentBuilder::import_damaged_file(
+    const SegmentMetadata& metadata, std::string_view bytes, std::span<const RowId> row_ids) const {
+  auto stored = std::make_shared<StoredSegment>(metadata);
+  std::string& file_name = stored->metadata.file_name;
+  // The checksum in `bytes` may be that of another segment.
+  file_name = copy_checksum_to_file_name(make_file_name(0, get_content_key({metadata})),
+                                         metadata.file_name);
+  stored->segment = files_.create_file(file_name, bytes, metadata.byte_count);
+  if (!metadata.has_consecutive_row_ids) files_.save_row_ids(file_name, row_ids);
+  return stored;
 }
 
 // A copy does not reuse the name, because an earlier copy may still be waiting to be unlinked.

@@ -76,13 +76,19 @@ class SegmentBuilder {
   [[nodiscard]] std::shared_ptr<const StoredSegment> build_segment(
       StorageId storage_id, const NumberedRows& rows, SegmentDesign design,
       std::string_view content_key = {}) const;
-  // Stores a segment that another node has built. Throws Error(kDataCorrupted) if it is damaged.
+  // Stores a segment that another node has built. Throws Error(kDataCorrupted) if it is damaged,
+  // and then leaves `bytes` unchanged.
   [[nodiscard]] std::shared_ptr<const StoredSegment> import_segment(SegmentMetadata metadata,
-                                                                    std::string bytes) const;
+                                                                    std::string&& bytes) const;
   // Like import_segment(), but takes an intact file with the same rows from SalvagedFiles. Returns
   // null if there is none.
   [[nodiscard]] std::shared_ptr<const StoredSegment> try_import_salvaged_file(
       const SegmentMetadata& metadata) const;
+  // Stores the `bytes` of another node's damaged file unverified, so that the same reads fail here.
+  // `bytes` and `row_ids` are empty if that node could not read them.
+  [[nodiscard]] std::shared_ptr<const StoredSegment> import_damaged_file(
+      const SegmentMetadata& metadata, std::string_view bytes,
+      std::span<const RowId> row_ids) const;
 
  private:
   [[nodiscard]] std::string make_file_name(StorageId storage_id,

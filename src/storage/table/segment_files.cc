@@ -43,8 +43,9 @@ std::string SegmentFiles::make_file_name(StorageId storage_id) {
                      kSegmentFileExtension);
 }
 
-std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file_name,
-                                                         std::string_view bytes) {
+std::shared_ptr<const Segment> SegmentFiles::create_file(
+    const std::string& file_name, std::string_view bytes,
+    std::optional<uint64_t> intact_byte_count) {
   check_free_space(bytes.size());
   absl::Cleanup remove_partial_file = [&] { remove_file(file_name); };
   absl::Cleanup note_failure = [&] { has_write_failed_ = true; };
@@ -52,7 +53,8 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
   std::move(note_failure).Cancel();
   write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
   // From here on, a failure releases the file.
-  std::shared_ptr<const Segment> segment = open_file(file_name, bytes.size());
+  std::shared_ptr<const Segment> segment =
+      open_file(file_name, intact_byte_count.value_or(bytes.size()));
   std::move(remove_partial_file).Cancel();
   hit_fault_point("segment_file_written");
   return segment;
@@ -94,12 +96,25 @@ std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_n
       },
       byte_count);
   damage_report_.add_file(file_name, byte_count);
+  report_if_unrepaired(file_name);
   const Segment* pointer = segment.get();
   return {pointer, [this, file_name, segment = std::move(segment)](const Segment*) mutable {
             segment.reset();
             damage_report_.remove_file(file_name);
             options_.release_file(file_name);
           }};
+}
+
+void SegmentFiles::mark_unrepaired(const std::string& file_name) {
+  unrepaired_files_.add_file(file_name);
+  report_if_unrepaired(file_name);
+}
+
+void SegmentFiles::report_if_unrepaired(const std::string& file_name) const {
+  if (!is_unrepaired(file_name)) return;
+  damage_report_.mark_damaged(
+      file_name, fmt::format("segment file \"{}\" is corrupt, and no replica could supply its rows",
+                             file_name));
 }
 
 std::string SegmentFiles::read_verified_file(const std::string& file_name) const {
@@ -131,11 +146,12 @@ std::filesystem::path SegmentFiles::get_row_id_path(const std::string& file_name
   return (options_.row_id_directory / file_name).replace_extension(".rowids");
 }
 
-void SegmentFiles::save_row_ids(const std::string& file_name) const {
+void SegmentFiles::save_row_ids(const std::string& file_name,
+                                std::span<const RowId> known_row_ids) const {
   if (options_.row_id_directory.empty()) return;
   try {
     write_and_sync(get_row_id_path(file_name), O_WRONLY | O_CREAT | O_TRUNC,
-                   encode_row_id_file(options_.directory / file_name));
+                   encode_row_id_file(options_.directory / file_name, known_row_ids));
     write_and_sync(options_.row_id_directory, O_RDONLY | O_DIRECTORY, {});
   } catch (const Error& error) {
     write_log(fmt::format("could not save the row ids of \"{}\": {}", file_name, error.what()));
@@ -146,7 +162,8 @@ std::vector<RowId> SegmentFiles::load_row_ids(const std::string& file_name) cons
   return read_row_id_file(get_row_id_path(file_name), file_name);
 }
 
-void SegmentFiles::remove_row_id_file(const std::string& file_name) const {
+void SegmentFiles::remove_auxiliary_files(const std::string& file_name) const {
+  unrepaired_files_.remove_file(file_name);
   std::error_code ignored;
   if (!options_.row_id_directory.empty())
     std::filesystem::remove(get_row_id_path(file_name), ignored);
@@ -154,7 +171,7 @@ void SegmentFiles::remove_row_id_file(const std::string& file_name) const {
 
 void SegmentFiles::remove_file(const std::string& file_name) const {
   // This order leaves no row id file behind: a start finds only orphaned segment files.
-  remove_row_id_file(file_name);
+  remove_auxiliary_files(file_name);
   std::error_code error;
   std::filesystem::remove(options_.directory / file_name, error);
   // The next start tries again.
@@ -162,7 +179,7 @@ void SegmentFiles::remove_file(const std::string& file_name) const {
 }
 
 void SegmentFiles::salvage_files(std::span<const std::string> file_names) {
-  for (const std::string& file_name : file_names) remove_row_id_file(file_name);
+  for (const std::string& file_name : file_names) remove_auxiliary_files(file_name);
   salvaged_files_.add_files(file_names);
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -14,6 +15,7 @@
 #include "storage/segment.h"
 #include "storage/table/salvaged_files.h"
 #include "storage/table/scrubber.h"
+#include "storage/table/unrepaired_files.h"
 
 namespace mpp {
 
@@ -37,11 +39,14 @@ class SegmentFiles {
   explicit SegmentFiles(SegmentFileOptions options)
       : options_(std::move(options)),
         salvaged_files_(options_.directory),
+        unrepaired_files_(options_.directory),
         scrubber_(options_.directory, damage_report_, options_.scrub) {}
 
   std::string make_file_name(StorageId storage_id);
   // Writes and syncs the file. Throws Error, with kDiskFull if space is short.
-  std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes);
+  // `intact_byte_count` is the size of the segment, if `bytes` are a damaged copy of it.
+  std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes,
+                                             std::optional<uint64_t> intact_byte_count = {});
   // Like create_file(), but makes a hard link to the file at `path`, which needs no space.
   std::shared_ptr<const Segment> link_file(const std::string& file_name,
                                            const std::filesystem::path& path);
@@ -51,7 +56,7 @@ class SegmentFiles {
   [[nodiscard]] std::vector<std::string> list_other_files(
       const std::set<std::string>& file_names) const;
   // Writes the row id file of an existing segment file. A failure is only logged.
-  void save_row_ids(const std::string& file_name) const;
+  void save_row_ids(const std::string& file_name, std::span<const RowId> known_row_ids = {}) const;
   // Returns the row id at each position, as save_row_ids() has stored it. Throws Error.
   [[nodiscard]] std::vector<RowId> load_row_ids(const std::string& file_name) const;
   // Also removes the row id file.
@@ -71,14 +76,23 @@ class SegmentFiles {
   // Returns the bytes of an intact file. Otherwise reports the damage and throws Error.
   [[nodiscard]] std::string read_verified_file(const std::string& file_name) const;
 
+  // Reports a file in use as damaged, also after a restart. See UnrepairedFiles. Throws Error.
+  void mark_unrepaired(const std::string& file_name);
+  [[nodiscard]] bool is_unrepaired(const std::string& file_name) const {
+    return unrepaired_files_.has_file(file_name);
+  }
+
   SalvagedFiles& get_salvaged_files() { return salvaged_files_; }
 
  private:
   [[nodiscard]] std::filesystem::path get_row_id_path(const std::string& file_name) const;
-  void remove_row_id_file(const std::string& file_name) const;
+  // Removes the row id file and the marker of UnrepairedFiles.
+  void remove_auxiliary_files(const std::string& file_name) const;
+  void report_if_unrepaired(const std::string& file_name) const;
 
   SegmentFileOptions options_;
   SalvagedFiles salvaged_files_;
+  mutable UnrepairedFiles unrepaired_files_;
   mutable DamageReport damage_report_;
   Scrubber scrubber_;
   std::atomic<uint64_t> next_file_number_ = 0;
