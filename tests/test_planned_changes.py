@@ -174,6 +174,22 @@ def test_write_to_a_replicated_table_waits_for_the_failover_of_its_source(start_
     assert cluster.fetch_value("SELECT count(*) FROM copies") == ROW_COUNT
 
 
+def test_stop_refuses_the_last_copy_of_the_replicated_tables(start_cluster):
+    cluster = start_cluster(2, has_mirrors=True)
+    survivor, full = cluster.data_nodes
+    cluster.execute("CREATE TABLE depots (id int) WITH (mpp.replicated)")
+    cluster.execute("ALTER SYSTEM SET mpp.reserved_disk_space = '2000GB'", full)
+    cluster.stop(full)
+    cluster.execute("INSERT INTO depots SELECT generate_series(1, 20000)")
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
+    # The other shards are empty, so their copies need no space.
+    query = "SELECT shard FROM mpp.shards WHERE state <> 'synchronized'"
+    wait_until(lambda: cluster.execute(query) == [(-1,)])
+    arguments = ("stop", "--dir", cluster.directory, "--node", survivor.name, "--timeout=3")
+    assert "no node was stopped" in run_mppctl(*arguments, check=False).stderr
+    assert cluster.fetch_value("SELECT count(*) FROM depots") == 20000
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -18,17 +18,18 @@ constexpr char kAnnouncementQuery[] = R"(
     WHERE state = 'up' AND node_index IN ({}))";
 
 // For each shard that lists a stopped node: whether a remaining node has a synchronized replica,
-// whether one has or will have it, and whether a stopped node is a follower.
+// whether one has or will have it, and whether a stopped node is a follower. In the replicated
+// shard, it remains one while it leads any other shard.
 constexpr char kListedShardsQuery[] = R"(
     WITH replicas AS (
         SELECT shards.*, node_index IN ({}) AS is_stopped,
                shards.state IN ('synchronized', 'damaged') AS is_listed
         FROM mpp.shards JOIN mpp.nodes ON name = node
-        WHERE nodes.state = 'up' AND shards.state <> 'obsolete' AND shard >= 0
+        WHERE nodes.state = 'up' AND shards.state <> 'obsolete'
           AND (SELECT count(*) FROM mpp.nodes) > 1)
     SELECT shard, bool_or(NOT is_stopped AND state = 'synchronized'), bool_or(NOT is_stopped),
-           bool_or(is_stopped AND is_listed AND NOT is_leader)
-    FROM replicas GROUP BY shard HAVING bool_or(is_stopped AND is_listed) ORDER BY shard)";
+           bool_or(is_stopped AND is_listed AND NOT is_leader AND shard >= 0)
+    FROM replicas GROUP BY shard HAVING bool_or(is_stopped AND is_listed) ORDER BY shard < 0, shard)";
 
 [[noreturn]] void refuse_stop(const std::string& shard) {
   throw_error(
