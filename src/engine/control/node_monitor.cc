@@ -105,10 +105,11 @@ bool NodeMonitor::may_evict_node(NodeIndex node_index, const ControlOptions& opt
     usable_count += has_recent_report(index) && !nodes_[index].is_leaving() ? 1 : 0;
     evicted_count += nodes_[index].is_evicted ? 1 : 0;
   }
-  return options.copy_count > 1 && options.slow_flush_latency.count() > 0 &&
-         usable_count > options.copy_count &&
-         (nodes_[node_index].connection.is_partitioned ||
-          evicted_count * kNodesPerSlowEviction < evicted_count + usable_count);
+  if (options.copy_count <= 1 || options.slow_flush_latency.count() <= 0) return false;
+  // A partitioned node only gives up its leaderships, so no other node needs to take its replicas.
+  if (nodes_[node_index].connection.is_partitioned) return usable_count > 1;
+  return usable_count > options.copy_count &&
+         evicted_count * kNodesPerSlowEviction < evicted_count + usable_count;
 }
 
 void NodeMonitor::update_evictions(const ControlOptions& options,

@@ -322,7 +322,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
                monitor_.try_confirm_removal(shard.id, replica, shard.replicas[0])) {
       remove_replica(shard, replica.node_index, "the node is cut off from the leader");
     } else if (active_nodes_.size() == 2 && node.connection.is_partitioned) {
-      // Two nodes allow no eviction, and each shard's first write would wait for the same link.
+      // Without an eviction, each shard's first write would wait for the same link.
       remove_if_other("the node is cut off from another one", [&](ReplicaLocation other) {
         return cut_links_.contains({replica.node_index, other.node_index}) &&
                can_take_over(shard, other) &&

@@ -364,6 +364,32 @@ TEST(ShardControllerTest, OneMissingVoteAppliesToAllShardsOfTwoPartitionedNodes)
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, PartitionedNodeLosesItsLeadershipsWithoutASpareNode) {
+  for (const auto [node_count, copy_count] : {std::pair(2, 2), {3, 3}, {3, 2}}) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes, " << copy_count << " copies");
+    ModelCluster cluster(node_count, copy_count);
+    if (node_count > copy_count) {
+      cluster.stop_node(2);
+      cluster.run_for(120s);
+    }
+    NodeConnection& connection = cluster.nodes[0].connection;
+    connection.is_partitioned = connection.is_partition_suspected = true;
+    cluster.run_with_all_copies(5s);
+    EXPECT_EQ(cluster.count_leaderships(0), 0);
+
+    const Shard shard = cluster.layout.map.shards[0];
+    cluster.controller->report_missing_vote(shard.id, *shard.find_replica(0));
+    cluster.run_for(20s);
+    for (const Shard& other : cluster.layout.map.shards) {
+      EXPECT_EQ(other.find_replica(0) == nullptr,
+                other.get_leader_node() == shard.get_leader_node());
+    }
+    connection.is_partitioned = connection.is_partition_suspected = false;
+    cluster.run_for(25s);
+    cluster.expect_balanced();
+  }
+}
+
 TEST(ShardControllerTest, SlowNetworkVerdictFromACatchUpEvictsNoNode) {
   ModelCluster cluster(8, 2);
   cluster.stop_node(3);
