@@ -379,6 +379,35 @@ def test_recheck_finds_a_change_by_a_function_of_the_statement(connect, command,
         assert outcome.result().sqlstate == sqlstate
 
 
+@pytest.mark.parametrize("new_id", [2, 3, 4, 100])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_recheck_finds_a_row_that_its_statement_has_moved(connect, new_id, is_nested):
+    holder, connection, observer = connect(), connect(), connect()
+    outcomes = []
+    for method in ("heap", "mpp"):
+        holder.execute(f"""
+            CREATE TABLE t (id int PRIMARY KEY, total int) PARTITION BY RANGE (id) USING {method};
+            CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100);
+            CREATE TABLE high PARTITION OF t DEFAULT;
+            INSERT INTO t VALUES (1, 0);
+            CREATE OR REPLACE FUNCTION move_row() RETURNS void LANGUAGE sql
+                AS 'UPDATE t SET id = {new_id} WHERE id = 1'""")
+        holder.execute("BEGIN; UPDATE t SET total = 1")
+        with ThreadPoolExecutor(1) as executor:
+            outcome = executor.submit(
+                capture_outcome,
+                connection,
+                f"""WITH changed AS (
+                    UPDATE t SET id = {1 if is_nested else new_id} RETURNING move_row())
+                UPDATE t SET total = 4 FROM changed""",
+            )
+            wait_until_blocked(observer, connection)
+            holder.execute("COMMIT")
+            outcomes.append((outcome.result().sqlstate, holder.execute("TABLE t").fetchall()))
+        holder.execute("DROP TABLE t")
+    assert outcomes[1] == outcomes[0]
+
+
 @pytest.mark.parametrize(
     "statement",
     [

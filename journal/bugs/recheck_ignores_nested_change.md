@@ -8,5 +8,7 @@
   A heap follows the chain to its end, and reports the command that made the last version.
 - **Fix:** When a recheck meets the transaction's own change, the session asks the node for the row's last
   version, including its own, at the cost of one round trip. A row that the transaction has moved to another
-  shard or partition counts as changed by the command that moved it.
+  shard counts as changed by the command that moved it.
+- **Same mistake:** A row that the statement had moved to another partition was skipped, where PostgreSQL raises
+  40001. The nodes do not distinguish the two kinds of move, so the session notes the moves between partitions.
 - **Test:** `tests/test_row_read_ahead.py`.

@@ -138,6 +138,10 @@ void note_event_version(Relation relation, int64_t locator) {
                                                   locator);
 }
 
+roaring::Roaring64Map& get_partition_moves(const RowCache& cache) {
+  return get_transaction_writes().partition_moves[cache.get_table().schema.storage_id];
+}
+
 // Locks the version for an UPDATE or DELETE. On success the caller must buffer its removal.
 TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, RowLockMode mode,
                         CommandId command_id, Snapshot crosscheck, TM_FailureData& failure) {
@@ -153,6 +157,8 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
   }
   row.status = RowStatus::kSelfModified;
   row.command_id = command_id;
+  // An earlier move of this version was rolled back.
+  get_partition_moves(cache).remove(static_cast<uint64_t>(locator));
   if (mode == RowLockMode::kExclusive) cache.forget_key_holders();
   note_event_version(relation, locator);
   return TM_Ok;
@@ -213,10 +219,16 @@ TM_Result lock_last_version(Relation relation, RowCache& cache, int64_t& locator
   TM_Result result = lock_version(relation, cache, locator, request, failure);
   if (result != TM_SelfModified || !failure.traversed) return result;
   const RowResult last = cache.read_last_version(first_locator);
-  if (last.status != RowStatus::kOk) return convert_status(last, request, failure);
   locator = make_row_locator(get_locator_shard(first_locator), last.row_id);
-  result = lock_version(relation, cache, locator, request, failure);
+  result = last.status == RowStatus::kOk ? lock_version(relation, cache, locator, request, failure)
+                                         : convert_status(last, request, failure);
   failure.traversed = true;
+  if (result == TM_SelfModified &&
+      get_partition_moves(cache).contains(static_cast<uint64_t>(locator))) {
+    throw Error(
+        sqlstate::kSerializationFailure,
+        "tuple to be locked was already moved to another partition due to concurrent update");
+  }
   return result;
 }
 
@@ -380,6 +392,7 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
                                            command_id, crosscheck, *failure);
     if (result != TM_Ok) return result;
     if (is_changing_partition) {
+      get_partition_moves(cache).add(static_cast<uint64_t>(locator));
       note_old_keys(relation, command_id, cache.load_row(locator));
     } else {
       note_deleted_keys(relation, command_id, locator);
