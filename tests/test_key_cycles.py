@@ -293,18 +293,7 @@ def test_chain_whose_function_reads_the_table(oracle):
     oracle.assert_same_result("UPDATE t SET id = read_value(id - 1) RETURNING *")
 
 
-@pytest.mark.parametrize(
-    "row_count",
-    [
-        300,
-        pytest.param(
-            9000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a large statement keeps the lock order"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("row_count", [300, 9000])
 def test_chain_of_keys_that_a_trigger_sets(oracle, row_count):
     oracle.execute(f"""{PLAIN}; INSERT INTO t SELECT n, 0, n FROM generate_series(1, {row_count}) n;
         CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS

@@ -15,7 +15,9 @@
   ignored, because its NULLs made false dependencies (null_generated_key_breaks_order).
 - **Temporary files:** The check of the order failed at `temp_file_limit` beyond 16 MB of keys. It now checks
   and sends the keys in parts of 4 MB.
-- **Open:** If only a trigger sets the key, statements of more than 8,192 rows keep the lock order. The key order
-  took about twice as long for a million rows with random keys, which every table with a BEFORE trigger would pay.
+- **Large statements:** If only a trigger set the key, statements of more than 8,192 rows kept the lock order, and
+  got 23505. They now use the key order too. Cost: an UPDATE of a million rows with any BEFORE trigger took 7.4 to
+  7.9 s instead of 3.4 to 3.5 s, and with random keys 9.2 to 9.5 s instead of 3.6 to 4.0 s (three consecutive runs
+  each, on a shared machine).
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/test_key_cycles.py`.

@@ -114,7 +114,7 @@ class ReadAhead {
     sorter_.sort_rows();
     sorted_row_slot_ = make_slot(&TTSOpsMinimalTuple);
     is_exhausted_ = false;
-    call_cpp([&] { reordering_ = prefetcher_->choose_reordering(row_count); });
+    call_cpp([&] { reordering_ = prefetcher_->choose_reordering(); });
     if (reordering_.key_sorter) sort_by_key(*reordering_.key_sorter);
     if (reordering_.dependencies || reordering_.restores_source_order) sort_by_rank();
     reordering_ = {};

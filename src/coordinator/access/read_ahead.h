@@ -46,7 +46,7 @@ class Prefetcher {
   // Precedes compute_sort_keys(). `get_row` is as for finish_batch().
   virtual void inspect_unsorted_rows(absl::FunctionRef<TupleTableSlot*(size_t)> /*get_row*/) {}
   // Called after the last of those batches.
-  virtual Reordering choose_reordering(int64_t /*row_count*/) { return {}; }
+  virtual Reordering choose_reordering() { return {}; }
   // Follows finish_batch() for the rows that go to the key sorter. Waits for their locks.
   virtual void lock_batch() {}
   // Ends a batch whose rows PostgreSQL receives next. `get_row` returns a row of the batch, which

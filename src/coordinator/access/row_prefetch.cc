@@ -33,9 +33,6 @@ namespace {
 
 constexpr size_t kMinWindowRowCount = 16;
 constexpr size_t kMaxWindowRowCount = 8192;
-// Few BEFORE triggers change a key, and the key order reads a large statement's rows at random. So
-// only this many rows are sorted for the sake of a trigger.
-constexpr int64_t kMaxTriggerSortRowCount = 8192;
 
 struct TargetTable {
   // Has the strongest mode that a row can need.
@@ -149,7 +146,7 @@ class RowLockPrefetcher : public Prefetcher {
     return keys;
   }
 
-  Reordering choose_reordering(int64_t row_count) override {
+  Reordering choose_reordering() override {
     if (!plan_.key_sorter) return {};
     const std::unique_ptr<UpdateOrder> order = std::move(plan_.update_order);
     if (plan_.keeps_source_order && !order->get_changes().has_wrong_order())
@@ -159,10 +156,9 @@ class RowLockPrefetcher : public Prefetcher {
       std::vector<Dependency> dependencies = order->get_changes().list_dependencies();
       if (!dependencies.empty()) reordering.dependencies.emplace(std::move(dependencies));
     }
-    const bool has_unknown_keys =
-        (plan_.key_sorter->is_key_assigned() &&
-         (!order || !order->is_complete() || has_local_rows_)) ||
-        (plan_.has_before_update_trigger && row_count <= kMaxTriggerSortRowCount);
+    const bool has_unknown_keys = (plan_.key_sorter->is_key_assigned() &&
+                                   (!order || !order->is_complete() || has_local_rows_)) ||
+                                  plan_.has_before_update_trigger;
     if (reordering.dependencies || has_unknown_keys)
       reordering.key_sorter = std::move(plan_.key_sorter);
     return reordering;
