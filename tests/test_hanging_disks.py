@@ -2,7 +2,7 @@
 
 from harness import wait_until
 from harness.accounts import run_in_background
-from harness.shards import list_segment_files, wait_for_balance
+from harness.shards import list_segment_files, list_shards, wait_for_balance
 
 # The key 0 has the hash 0, so it is in the first shard, which the first node leads.
 INSERTION = "INSERT INTO {} SELECT 0, generate_series(1, 20000)"
@@ -49,6 +49,32 @@ def test_hanging_disk_fails_a_writer_but_no_cursor(start_cluster):
     wait_for_balance(cluster)
     assert reader.execute("MOVE ALL IN export").rowcount == 950000
     assert cluster.fetch_value("SELECT count(*) FROM scans WHERE id > 100") == 0
+
+
+def test_reads_continue_while_a_disk_hangs(start_cluster):
+    cluster = start_cluster(2, has_mirrors=True)
+    node = cluster.data_nodes[0]
+    cluster.execute("""
+        CREATE TABLE parcels (id int PRIMARY KEY);
+        INSERT INTO parcels SELECT generate_series(0, 99);
+        CREATE TABLE depots WITH (mpp.replicated) AS TABLE parcels""")
+    readers = [cluster.connect(), cluster.connect()]
+    readers[0].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE parcels")
+
+    def read_and_list_shards():
+        shards = list_shards(cluster, node)
+        for reader in readers:
+            assert reader.execute("SELECT FROM parcels JOIN depots USING (id)").rowcount == 100
+            assert reader.execute("SELECT FROM parcels WHERE id = 0").rowcount == 1
+        return shards
+
+    node.arm_fault("vote_before_flush", "pause")
+    insertion = run_in_background(cluster.execute, "CREATE TABLE scans AS TABLE parcels")
+    node.wait_for_fault("vote_before_flush")
+    wait_until(lambda: not read_and_list_shards())
+    node.disarm_all_faults()
+    wait_until(lambda: len(read_and_list_shards()) == 9)
+    insertion.exception()
 
 
 def test_vacuum_does_not_wait_for_a_removed_node(start_cluster):
