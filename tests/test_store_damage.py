@@ -9,7 +9,13 @@ import pytest
 
 from harness import run_mppctl, wait_until
 from harness.commands import get_mppctl_error
-from harness.shards import flip_middle_bit, list_copy_counts, list_segment_files, wait_for_balance
+from harness.shards import (
+    flip_middle_bit,
+    list_copy_counts,
+    list_segment_files,
+    list_shards,
+    wait_for_balance,
+)
 
 PAGE_BYTES = 8192
 RECORD_TABLES = ("records", "record_copies")
@@ -101,6 +107,39 @@ def test_node_without_records_keeps_the_last_intact_files(start_cluster):
     wait_until(lambda: not (node.data_directory / "mpp_segments/salvaged").exists())
     cluster.stop(mirror)
     assert cluster.execute(query) == [(200000, 20000100000)]
+
+
+@pytest.mark.parametrize("is_mirror_damaged", [False, True])
+def test_full_node_reuses_or_removes_its_salvaged_files(start_cluster, is_mirror_damaged):
+    cluster = start_cluster(2, {"mpp.scrub_rate": 0, "autovacuum": "off"}, has_mirrors=True)
+    node, mirror = cluster.data_nodes
+    creation = """CREATE TABLE {} WITH (mpp.distributed_by = 'id') AS
+        SELECT {} AS id FROM generate_series(1, {}) n"""
+    # The key 0 is in the first shard.
+    cluster.execute(creation.format("drafts", 0, 20000))
+    obsolete_names = {path.name for path in list_segment_files(node)}
+    cluster.execute(creation.format("notes", "n", 200000))
+    cluster.execute("VACUUM notes")
+    cluster.execute("ALTER SYSTEM SET mpp.reserved_disk_space = '2000GB'", node)
+    query = (
+        "SELECT pg_relation_filepath('mpp_internal.' || unnest('{records,record_copies}'::text[]))"
+    )
+    record_paths = cluster.execute(query, node)
+    cluster.stop(node)
+    for (path,) in record_paths:
+        (node.data_directory / path).write_bytes(b"")
+    old_paths = set(list_segment_files(mirror))
+    cluster.execute("TRUNCATE drafts; INSERT INTO drafts SELECT 0 FROM generate_series(1, 20000)")
+    if is_mirror_damaged:
+        (path,) = set(list_segment_files(mirror)) - old_paths
+        flip_middle_bit(path)
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
+    query = "SELECT shard FROM mpp.shards WHERE state = 'stale'"
+    wait_until(lambda: cluster.execute(query) == [(0,)] and len(list_shards(cluster, node)) == 8)
+    obsolete_paths = [
+        node.data_directory / "mpp_segments/salvaged" / name for name in obsolete_names
+    ]
+    assert {path.exists() for path in obsolete_paths} == {is_mirror_damaged}
 
 
 def test_replacement_of_a_record_table_does_not_wait_for_a_backup(start_cluster):

@@ -46,6 +46,8 @@ struct ListReplicasReply {
   // The node cannot create segment files, for another reason than a lack of space.
   bool is_unwritable = false;
   bool has_salvaged_files = false;
+  // A copy can reuse or remove those files.
+  uint64_t salvaged_bytes = 0;
 };
 
 // A complete replica of a shard, or of one that was split into it. It may be stale.
@@ -71,6 +73,8 @@ struct CopyReplica {
   // If they lack a live row of such a segment, the new replica gets the damaged file. Otherwise the
   // copy then fails.
   bool keeps_damaged_files = false;
+  // The round starts with remove_obsolete_salvaged_files().
+  bool removes_obsolete_files = false;
 };
 
 struct SplitPart {

@@ -24,6 +24,7 @@ struct ShardJob {
   bool verifies_local_files = false;
   std::vector<RepairSource> repair_sources;
   bool keeps_damaged_files = false;
+  bool removes_obsolete_files = false;
   std::vector<SplitPart> parts;
   // The shard's commits are slow anyway, so the first wait for the lock is longer.
   bool is_urgent = false;

@@ -173,6 +173,13 @@ bool ShardController::is_damaged(ShardId shard_id, ReplicaLocation replica) cons
   return is_missing(shard_id, replica);
 }
 
+bool ShardController::is_any_replica_damaged() const {
+  return std::ranges::any_of(list_shards(editor_.get_next().map), [&](const Shard* shard) {
+    return std::ranges::any_of(
+        shard->replicas, [&](ReplicaLocation replica) { return is_damaged(shard->id, replica); });
+  });
+}
+
 bool ShardController::is_node_usable(NodeIndex node_index) const {
   const NodeMonitor::Node& node = monitor_.get_node(node_index);
   return node.is_answering() && !node.is_leaving();
@@ -502,8 +509,10 @@ void ShardController::start_copies(const Shard& shard) {
                  list_repair_sources(shard, source)};
     // One damaged file must not keep the shard's other rows and its new commits at fewer copies.
     job.keeps_damaged_files = shard.id == kReplicatedShardId || shard.replicas.size() < copy_count_;
-    if (target_node.report.free_disk_bytes + old_replica.byte_count <
-        get_reported_status(source_node).byte_count) {
+    const uint64_t available_bytes = target_node.report.free_disk_bytes + old_replica.byte_count;
+    const uint64_t needed_bytes = get_reported_status(source_node).byte_count;
+    job.removes_obsolete_files = available_bytes < needed_bytes && !is_any_replica_damaged();
+    if (available_bytes + target_node.report.salvaged_bytes < needed_bytes) {
       jobs_.record_failure(job, "the node has too little free disk space");
     } else {
       std::set<NodeIndex>& tried_nodes = tried_repair_nodes_[{target, shard.id}] = {};

@@ -57,6 +57,7 @@ class ShardController {
   // Returns whether the node's report lacks a listed replica that it should have.
   [[nodiscard]] bool is_missing(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_damaged(ShardId shard_id, ReplicaLocation replica) const;
+  [[nodiscard]] bool is_any_replica_damaged() const;
   [[nodiscard]] bool is_node_usable(NodeIndex node_index) const;
   [[nodiscard]] bool is_healthy(ShardId shard_id, ReplicaLocation replica) const;
   // Returns an empty status unless has_reported() is true.

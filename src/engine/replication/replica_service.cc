@@ -8,6 +8,7 @@
 #include "engine/replication/merge_follower.h"
 #include "engine/replication/replica_copy.h"
 #include "engine/replication/replica_manifest.h"
+#include "engine/replication/salvage_cleanup.h"
 #include "engine/replication/segment_repair.h"
 
 namespace mpp {
@@ -44,7 +45,8 @@ void ReplicaService::handle(const Requester& requester, ListReplicas request) {
     SalvagedFiles& salvaged_files = environment_.files.get_salvaged_files();
     if (request.removes_salvaged_files) salvaged_files.remove_files();
     ListReplicasReply reply{.is_unwritable = environment_.files.is_unwritable(),
-                            .has_salvaged_files = salvaged_files.has_files()};
+                            .has_salvaged_files = salvaged_files.has_files(),
+                            .salvaged_bytes = salvaged_files.get_byte_count()};
     if (!reply.is_unwritable) {
       const uint64_t free_bytes = std::filesystem::space(segment_directory_).available;
       reply.free_disk_bytes = free_bytes - std::min(free_bytes, reserved_disk_bytes_);
@@ -152,6 +154,7 @@ void ReplicaService::handle(const Requester& requester, CopyReplica request) {
 void ReplicaService::copy_replica(const Requester& requester, const CopyReplica& request) {
   PeerClient& peers = environment_.peers;
   const NodeIndex source_node = request.source.node_index;
+  if (request.removes_obsolete_files) remove_obsolete_salvaged_files(environment_);
   CopyRound round(environment_, staging_, requester, request);
   const GetReplicaManifest manifest_request{{request.replica.shard_id, request.source.replica_id},
                                             request.is_last_round};

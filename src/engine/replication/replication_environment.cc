@@ -3,11 +3,10 @@
 namespace mpp {
 namespace {
 
-ReadSegmentBytesReply request_verification(PeerClient& peers, NodeIndex source_node,
-                                           const std::string& content_key) {
+ReadSegmentBytesReply request_verification(const ReplicationEnvironment& environment,
+                                           NodeIndex source_node, const std::string& content_key) {
   try {
-    const ReadSegmentBytes request{.content_key = content_key, .verifies_file = true};
-    return peers.await_reply<ReadSegmentBytesReply>(peers.send_request(source_node, request));
+    return environment.verify_remote_file(source_node, content_key);
   } catch (const Error&) {
     // The caller reports the damage, and its next transfer repeats this request.
     return {};
@@ -15,6 +14,12 @@ ReadSegmentBytesReply request_verification(PeerClient& peers, NodeIndex source_n
 }
 
 }  // namespace
+
+ReadSegmentBytesReply ReplicationEnvironment::verify_remote_file(
+    NodeIndex source_node, const std::string& content_key) const {
+  const ReadSegmentBytes request{.content_key = content_key, .verifies_file = true};
+  return peers.await_reply<ReadSegmentBytesReply>(peers.send_request(source_node, request));
+}
 
 std::shared_ptr<const StoredSegment> ReplicationEnvironment::fetch_segment(
     NodeIndex source_node, const SegmentReference& reference) const {
@@ -28,7 +33,7 @@ std::shared_ptr<const StoredSegment> ReplicationEnvironment::fetch_segment(
     if (info.sqlstate != sqlstate::kDataCorrupted && (info.sqlstate != sqlstate::kIoError || bytes))
       throw;
     info.hint = kFailedSourceHint;
-    ReadSegmentBytesReply reply = request_verification(peers, source_node, reference.content_key);
+    ReadSegmentBytesReply reply = request_verification(*this, source_node, reference.content_key);
     reply.bytes = std::move(bytes);
     throw DamagedSourceError(std::move(info), std::move(reply));
   }

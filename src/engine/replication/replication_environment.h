@@ -24,6 +24,9 @@ struct ReplicationEnvironment {
   // Throws DamagedSourceError, or another Error.
   [[nodiscard]] std::shared_ptr<const StoredSegment> fetch_segment(
       NodeIndex source_node, const SegmentReference& reference) const;
+  // See ReadSegmentBytes::verifies_file. Throws Error.
+  [[nodiscard]] ReadSegmentBytesReply verify_remote_file(NodeIndex source_node,
+                                                         const std::string& content_key) const;
 
   // The parts of a split have small segments, and most of them soon move to nodes with less load.
   // Merging them here would delay queries, and make the moves fetch their rows twice.

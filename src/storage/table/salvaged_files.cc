@@ -15,7 +15,14 @@ SalvagedFiles::SalvagedFiles(const fs::path& segment_directory)
     : directory_(segment_directory / "salvaged") {
   std::error_code missing_directory_error;
   for (const auto& entry : fs::directory_iterator(directory_, missing_directory_error))
-    file_names_.insert(entry.path().filename());
+    register_file(entry.path().filename());
+}
+
+void SalvagedFiles::register_file(const std::string& file_name) {
+  std::error_code error;
+  const uint64_t byte_count = fs::file_size(directory_ / file_name, error);
+  const MutexLock lock(mutex_);
+  byte_counts_[file_name] = error ? 0 : byte_count;
 }
 
 void SalvagedFiles::add_files(std::span<const std::string> file_names) {
@@ -28,8 +35,7 @@ void SalvagedFiles::add_files(std::span<const std::string> file_names) {
       fmt::format("{} segment files have no record, and stay in \"{}\" until every shard has all "
                   "its replicas",
                   file_names.size(), directory_.string()));
-  const MutexLock lock(mutex_);
-  file_names_.insert(file_names.begin(), file_names.end());
+  for (const std::string& file_name : file_names) register_file(file_name);
 }
 
 void SalvagedFiles::create_directory() const {
@@ -43,37 +49,58 @@ void SalvagedFiles::link_file(const std::string& file_name) {
   if (!fs::exists(directory_ / file_name))
     fs::create_hard_link(source_path, directory_ / file_name);
   flush_path(directory_);
-  const MutexLock lock(mutex_);
-  file_names_.insert(file_name);
+  register_file(file_name);
 }
 
 void SalvagedFiles::write_file(const std::string& file_name, std::string_view bytes) {
   create_directory();
   replace_file_durably(directory_ / file_name, bytes);
-  const MutexLock lock(mutex_);
-  file_names_.insert(file_name);
+  register_file(file_name);
 }
 
 void SalvagedFiles::remove_files() {
   {
     const MutexLock lock(mutex_);
-    if (std::exchange(file_names_, {}).empty()) return;
+    if (std::exchange(byte_counts_, {}).empty()) return;
   }
   fs::remove_all(directory_);
 }
 
+void SalvagedFiles::remove_files(const std::string& content_key) {
+  for (const fs::path& path : list_paths(content_key)) {
+    fs::remove(path);
+    const MutexLock lock(mutex_);
+    byte_counts_.erase(path.filename());
+  }
+}
+
+uint64_t SalvagedFiles::get_byte_count() const {
+  const MutexLock lock(mutex_);
+  uint64_t total_byte_count = 0;
+  for (const auto& [file_name, byte_count] : byte_counts_) total_byte_count += byte_count;
+  return total_byte_count;
+}
+
+std::set<std::string> SalvagedFiles::list_content_keys() const {
+  const MutexLock lock(mutex_);
+  std::set<std::string> content_keys;
+  for (const auto& [file_name, byte_count] : byte_counts_)
+    content_keys.insert(file_name.substr(0, file_name.find('.')));
+  return content_keys;
+}
+
 bool SalvagedFiles::has_files() const {
   const MutexLock lock(mutex_);
-  return !file_names_.empty();
+  return !byte_counts_.empty();
 }
 
 std::vector<fs::path> SalvagedFiles::list_paths(const std::string& content_key) const {
   const std::string prefix = content_key + ".";
   std::vector<fs::path> paths;
   const MutexLock lock(mutex_);
-  for (auto name = file_names_.lower_bound(prefix);
-       name != file_names_.end() && name->starts_with(prefix); ++name) {
-    paths.push_back(directory_ / *name);
+  for (auto name = byte_counts_.lower_bound(prefix);
+       name != byte_counts_.end() && name->first.starts_with(prefix); ++name) {
+    paths.push_back(directory_ / name->first);
   }
   return paths;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -24,16 +25,21 @@ class SalvagedFiles {
   void link_file(const std::string& file_name);
   void write_file(const std::string& file_name, std::string_view bytes);
   void remove_files();
+  void remove_files(const std::string& content_key);
 
   [[nodiscard]] bool has_files() const;
+  [[nodiscard]] uint64_t get_byte_count() const;
+  [[nodiscard]] std::set<std::string> list_content_keys() const;
   [[nodiscard]] std::vector<std::filesystem::path> list_paths(const std::string& content_key) const;
 
  private:
   void create_directory() const;
+  void register_file(const std::string& file_name);
 
   const std::filesystem::path directory_;
   mutable Mutex mutex_;
-  std::set<std::string> file_names_ ABSL_GUARDED_BY(mutex_);
+  // By file name.
+  std::map<std::string, uint64_t> byte_counts_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp
