@@ -1,8 +1,12 @@
 """A cursor reads the partitions that its table had, and does not keep them from being changed."""
 
-import psycopg
 import pytest
 
+SWAP_NAMES = """ALTER TABLE {0} RENAME month TO swapped; ALTER TABLE {0} RENAME amount TO month;
+                ALTER TABLE {0} RENAME swapped TO amount"""
+DETACH_ALL = "".join(
+    f"ALTER TABLE sales DETACH PARTITION {name};" for name in ["sales_1", "sales_2", "other_sales"]
+)
 CHANGES = [
     "CREATE TABLE sales_7 PARTITION OF sales FOR VALUES IN (7); INSERT INTO sales VALUES (7, 1)",
     "ALTER TABLE sales DETACH PARTITION sales_1",
@@ -13,6 +17,11 @@ CHANGES = [
        ALTER TABLE sales ATTACH PARTITION staged FOR VALUES IN (3)""",
     """ALTER TABLE sales DETACH PARTITION sales_1;
        CREATE TABLE staged PARTITION OF sales FOR VALUES IN (1)""",
+    SWAP_NAMES.format("sales"),
+    DETACH_ALL + SWAP_NAMES.format("sales_1"),
+    DETACH_ALL + "ALTER TABLE sales DROP amount",
+    DETACH_ALL + "DROP TABLE sales",
+    "SAVEPOINT changed;" + DETACH_ALL + "ROLLBACK TO changed",
 ]
 
 
@@ -31,7 +40,7 @@ def sales(oracle):
     return oracle
 
 
-@pytest.mark.parametrize("change", CHANGES, ids=["create", "detach", "drop", "attach", "replace"])
+@pytest.mark.parametrize("change", CHANGES, ids=range(len(CHANGES)))
 def test_cursor_keeps_its_partitions(sales, change):
     for query in [
         "SELECT * FROM sales ORDER BY amount",
@@ -53,8 +62,21 @@ def test_repetition_of_a_cursor_does_not_lose_a_partition(sales):
     sales.execute(f"{declaration}; {CHANGES[3]}")
     assert sales.assert_same_result("FETCH ALL report") == [("19",)]
     sales.execute(f"ROLLBACK; {declaration}; {CHANGES[1]}")
-    with pytest.raises(psycopg.errors.DivisionByZero):
-        sales.mpp.execute("FETCH ALL report")
+    assert sales.assert_same_result("FETCH ALL report") == [("19",)]
+
+
+def test_repetition_of_a_cursor_keeps_the_partitions_of_a_heap_table(sales):
+    sales.execute(
+        """CREATE TABLE months (month int) PARTITION BY LIST (month);
+           CREATE TABLE months_1 PARTITION OF months FOR VALUES IN (1) USING heap;
+           CREATE TABLE other_months PARTITION OF months DEFAULT USING heap;
+           INSERT INTO months VALUES (1), (3);
+           BEGIN;
+           DECLARE report CURSOR FOR SELECT count(CASE WHEN amount <> 3 THEN share END)
+               FROM (SELECT amount, 100 / (amount - 3) AS share FROM sales NATURAL JOIN months) s;
+           ALTER TABLE months DETACH PARTITION months_1"""
+    )
+    assert sales.assert_same_result("FETCH ALL report") == [("19",)]
 
 
 def test_loop_creates_a_partition(sales):

@@ -7,6 +7,5 @@
 - **Fix:** It keeps only the leaves open. The scan binds at its first fetch, when the partitions and bounds may
   have changed, so the plan lists the leaves of each table. If the transaction has written since the scan
   started, the binder reads that list and prunes nothing more. A repetition by PostgreSQL's executor is then
-  planned without pruning. If one of its partitions was detached, the query is not repeated, and the engine's
-  error is final.
+  planned without pruning. For a partition that is detached, see `cursor_reads_detached_partition`.
 - **Test:** `tests/test_cursor_partitions.py`.

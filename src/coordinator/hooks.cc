@@ -232,6 +232,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
   request_utility_confirmation(plan);
   refuse_shared_tablespace(*plan);
   call_cpp(prepare_for_utility_statement);
+  prepare_scans_for_ddl(plan->utilityStmt);
   track_utility_run(plan->utilityStmt, [&] {
     adapt_restored_statement({plan, query_text, is_read_only_tree, context, parameters, environment,
                               receiver, completion},

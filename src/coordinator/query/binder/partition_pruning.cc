@@ -88,19 +88,6 @@ List* add_partition_list(List* partition_lists, Oid table_oid, List* member_oids
   });
 }
 
-bool are_partitions_attached(List* partition_lists, List* relation_oids) {
-  return call_postgres([&] {
-    foreach_ptr(List, oids, partition_lists) {
-      foreach_oid(leaf_oid, oids) {
-        for (Oid oid = leaf_oid; oid != linitial_oid(oids); oid = get_partition_parent(oid, true)) {
-          if (!get_rel_relispartition(oid) || !list_member_oid(relation_oids, oid)) return false;
-        }
-      }
-    }
-    return true;
-  });
-}
-
 PlannedStmt* plan_for_parameters(ParamListInfo parameters, absl::FunctionRef<PlannedStmt*()> plan) {
   if (parameters == planned_parameters) return plan();
   ParamListInfo enclosing_parameters = std::exchange(planned_parameters, parameters);

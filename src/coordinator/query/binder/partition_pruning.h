@@ -16,10 +16,8 @@ namespace mpp {
 List* list_matching_partitions(Relation table, List* restrictions);
 
 // Adds the leaves among `member_oids` to the list of `table_oid` in `partition_lists`; see
-// QueryAnalysis. Throws PostgresError, as does the next function.
+// QueryAnalysis. Throws PostgresError.
 List* add_partition_list(List* partition_lists, Oid table_oid, List* member_oids);
-// Returns whether each leaf still descends from its table, and only through `relation_oids`.
-bool are_partitions_attached(List* partition_lists, List* relation_oids);
 
 // Returns the result of `plan`, which plans a statement for the values of `parameters`, or for any
 // values if that is null. C-style code.

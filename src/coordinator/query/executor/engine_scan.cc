@@ -8,7 +8,6 @@
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/admission.h"
-#include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
@@ -31,9 +30,11 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "access/xact.h"
+#include "catalog/namespace.h"
 #include "executor/executor.h"
 #include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 }
 
@@ -64,6 +65,15 @@ std::optional<Error> run_speculatively(absl::FunctionRef<void()> function,
 }
 
 BatchStore make_rescan_store() { return BatchStore(static_cast<size_t>(work_mem) * 1024); }
+
+// A table can be dropped once the scanned partitions are detached from it. Its privileges were
+// checked when the statement started. C-style code.
+void remove_dropped_permissions(PlannedStmt& statement) {
+  foreach_node(RTEPermissionInfo, permission, statement.permInfos) {
+    if (get_rel_relkind(permission->relid) != '\0') continue;
+    statement.permInfos = foreach_delete_current(statement.permInfos, permission);
+  }
+}
 
 }  // namespace
 
@@ -141,7 +151,8 @@ void EngineScan::defer_columns() {
 }
 
 void EngineScan::start_fetch(bool defers_columns) {
-  if (defers_columns && !is_table_scan() && !has_started_ && !projection_) {
+  if (defers_columns && !is_table_scan() && !has_started_ && !projection_ &&
+      !are_partitions_changed_) {
     context_.run_in_context([&] { defer_columns(); });
   }
   if (projection_) projection_->start_fetch();
@@ -228,6 +239,7 @@ BoundQuery EngineScan::bind_plan() {
     return bind_table_scan(RelationGetRelid(state_->ss.ss_currentRelation), attribute_numbers_,
                            filters, execution);
   }
+  if (are_partitions_changed_) throw UnsupportedQuery("a partition whose parent has changed");
   context_.check_function_privileges(get_field<Query>(query_fields_, kQueryField));
   std::vector<PostgresSource> sources;
   std::vector<double> row_counts;
@@ -424,6 +436,50 @@ bool EngineScan::can_repeat_after(const Error& error) const {
              : is_evaluation_error(error);
 }
 
+PlannedStmt* EngineScan::plan_in_postgres(const Query* query) const {
+  const EState& executor = *state_->ss.ps.state;
+  const bool is_custom_plan = boolVal(list_nth(query_fields_, kIsCustomPlanField));
+  const absl::Cleanup restore_pruning = [was_enabled = enable_partition_pruning] {
+    enable_partition_pruning = was_enabled;
+  };
+  // PostgreSQL prunes by the current bounds, whereas the rows are of the old ones.
+  enable_partition_pruning &=
+      !are_partitions_changed_ && GetCurrentCommandId(false) == start_command_id_;
+  PlannedStmt* statement = nullptr;
+  context_.run_in_context([&] {
+    statement = plan_repetition(query, is_custom_plan ? executor.es_param_list_info : nullptr,
+                                *executor.es_plannedstmt);
+  });
+  return statement;
+}
+
+std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* query) const {
+  if (planning_error_) throw Error(planning_error_->get_info());
+  PlannedStmt* plan = are_partitions_changed_ ? saved_plans_.at(query) : plan_in_postgres(query);
+  if (are_partitions_changed_) call_postgres([&] { remove_dropped_permissions(*plan); });
+  std::unique_ptr<PostgresStatement> statement;
+  context_.run_in_context([&] {
+    statement = std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_);
+  });
+  return statement;
+}
+
+void EngineScan::save_postgres_plans() {
+  if (std::exchange(are_partitions_changed_, true) || is_table_scan()) return;
+  absl::Cleanup reset_flag = [&] { are_partitions_changed_ = false; };
+  const MemoryContextScope scope(state_->ss.ps.state->es_query_cxt);
+  // A failed cursor keeps its scans, whose tables may have been dropped since.
+  planning_error_ = run_speculatively(
+      [&] {
+        const Query* query = get_field<Query>(query_fields_, kQueryField);
+        saved_plans_[query] = plan_in_postgres(query);
+      },
+      [](const Error& error) {
+        return is_evaluation_error(error) || error.get_info().sqlstate == "XX000";
+      });
+  std::move(reset_flag).Cancel();
+}
+
 void EngineScan::repeat_in_postgres(const Error& error) {
   call_postgres([&] {
     // The binder can refuse a query in each call of a stable function.
@@ -444,28 +500,11 @@ void EngineScan::repeat_in_postgres(const Error& error) {
     return start_query();
   }
   // EXPLAIN shows their plans.
-  start_postgres_statements();
+  if (plan_) start_postgres_statements();
   if (destination_ && destination_->take_over_after_error()) return;
   destination_.reset();
   const MemoryContextScope scope(memory_);
-  EState* executor = state_->ss.ps.state;
-  const bool is_custom_plan = boolVal(list_nth(query_fields_, kIsCustomPlanField));
-  // PostgreSQL plans with the current partitions and bounds, whereas the rows are of the old ones.
-  List* partition_lists = get_stale_partition_lists();
-  if (!are_partitions_attached(partition_lists,
-                               get_field<List>(query_fields_, kRelationOidsField))) {
-    throw Error(error.get_info());
-  }
-  context_.run_in_context([&] {
-    const absl::Cleanup restore_pruning = [was_enabled = enable_partition_pruning] {
-      enable_partition_pruning = was_enabled;
-    };
-    enable_partition_pruning &= partition_lists == NIL;
-    PlannedStmt* statement = plan_repetition(
-        get_field<Query>(query_fields_, kQueryField),
-        is_custom_plan ? executor->es_param_list_info : nullptr, *executor->es_plannedstmt);
-    repetition_ = std::make_unique<PostgresStatement>(statement, executor, resource_owner_);
-  });
+  repetition_ = start_in_postgres(get_field<Query>(query_fields_, kQueryField));
   // Reading ahead could raise the error again, for a row that is never fetched.
   read_repetition_ = repetition_->create_reader(may_stop_early_ ? 1 : kBatchRowCount);
 }
@@ -530,7 +569,9 @@ void EngineScan::discard_rows() {
 
 // The rows become the complete `stored_batches_`, and no query starts.
 bool EngineScan::try_key_read() {
-  if (is_table_scan() || destination_ || state_->ss.ps.instrument != nullptr) return false;
+  if (is_table_scan() || destination_ || are_partitions_changed_ ||
+      state_->ss.ps.instrument != nullptr)
+    return false;
   const std::optional<std::vector<Batch>> batches =
       try_read_by_key(*get_field<Query>(query_fields_, kQueryField), &state_->ss.ps);
   if (!batches) return false;
@@ -670,6 +711,23 @@ const BoundQuery& EngineScan::get_explained_query() {
 
 QueryDesc* EngineScan::get_postgres_query(uint32_t source_index) const {
   return postgres_statements_[bound_.postgres_source_indexes[source_index]]->get_query_descriptor();
+}
+
+void prepare_scans_for_ddl(Node* statement) {
+  if (!IsA(statement, AlterTableStmt) || scans_by_node.empty()) return;
+  foreach_node(AlterTableCmd, command, as<AlterTableStmt>(statement)->cmds) {
+    if (command->def == nullptr || !IsA(command->def, PartitionCmd)) continue;
+    const Oid partition_oid = RangeVarGetRelid(as<PartitionCmd>(command->def)->name, NoLock, true);
+    call_cpp([&] {
+      // Planning can run functions, which add and remove scans.
+      std::vector<EngineScan*> scans;
+      for (const auto& [key, scan] : scans_by_node) {
+        const List* relation_oids = key.first->es_plannedstmt->relationOids;
+        if (list_member_oid(relation_oids, partition_oid)) scans.push_back(scan);
+      }
+      for (EngineScan* scan : scans) scan->save_postgres_plans();
+    });
+  }
 }
 
 }  // namespace mpp

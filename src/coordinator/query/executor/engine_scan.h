@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -86,6 +88,9 @@ class EngineScan {
   // false, and keeps none, if that count would not stay positive. Precondition: no row was fetched.
   bool prefetch_rows(int64_t& remaining_row_count);
   void restart(bool have_parameters_changed);
+  // Called before a table that the statement reads is attached or detached. The binder could not
+  // map its columns afterwards, so any later run uses PostgreSQL's plan of this moment.
+  void save_postgres_plans();
   // Stops the query and releases PostgreSQL's resources.
   void finish();
 
@@ -139,6 +144,8 @@ class EngineScan {
   bool hold_back_batches(size_t byte_count);
   void hold_back_next_batch();
   [[nodiscard]] bool can_repeat_after(const Error& error) const;
+  PlannedStmt* plan_in_postgres(const Query* query) const;
+  std::unique_ptr<PostgresStatement> start_in_postgres(const Query* query) const;
   void repeat_in_postgres(const Error& error);
   void skip_returned_rows(ReturnedRows& rows, const Error& error);
   bool fetch_new_batch(Batch& batch);
@@ -206,6 +213,10 @@ class EngineScan {
   // Set instead of `query_` while PostgreSQL repeats the query.
   std::unique_ptr<PostgresStatement> repetition_;
   ExternalSource read_repetition_;
+  // These three are set by save_postgres_plans().
+  bool are_partitions_changed_ = false;
+  absl::flat_hash_map<const Query*, PlannedStmt*> saved_plans_;
+  std::optional<Error> planning_error_;
   std::vector<OperatorStatistics> statistics_;
   Batch batch_;
   uint32_t next_row_index_ = 0;
@@ -222,5 +233,7 @@ class EngineScan {
 EngineScan* find_engine_scan(PlanState* node);
 // Calls start_fetch() for the scans below `node` whose rows reach it one by one. C-style code.
 void start_cursor_fetch(PlanState* node, bool defers_columns);
+// Calls save_postgres_plans() for the scans that the utility `statement` affects. C-style code.
+void prepare_scans_for_ddl(Node* statement);
 
 }  // namespace mpp
