@@ -293,13 +293,48 @@ def test_chain_whose_function_reads_the_table(oracle):
     oracle.assert_same_result("UPDATE t SET id = read_value(id - 1) RETURNING *")
 
 
-@pytest.mark.parametrize("row_count", [300, 9000])
-def test_chain_of_keys_that_a_trigger_sets(oracle, row_count):
+KEEPS_LOCK_ORDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the rows are changed in the lock order"
+)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "value"),
+    [(300, "note"), (9000, "note"), pytest.param(300, "copy_value(note)", marks=KEEPS_LOCK_ORDER)],
+)
+def test_chain_of_keys_that_a_trigger_sets(oracle, row_count, value):
     oracle.execute(f"""{PLAIN}; INSERT INTO t SELECT n, 0, n FROM generate_series(1, {row_count}) n;
         CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN new.id = new.note; RETURN new; END';
         CREATE TRIGGER set_key BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_key()""")
-    oracle.assert_same_result("UPDATE t SET note = note - 1 RETURNING *")
+    oracle.execute(COPY_FUNCTIONS)
+    oracle.assert_same_result(f"UPDATE t SET note = {value} - 1 RETURNING *")
+
+
+@pytest.mark.parametrize("clause", ["ORDER BY id", pytest.param("", marks=KEEPS_LOCK_ORDER)])
+def test_chain_of_an_upsert_beside_a_trigger(oracle, clause):
+    oracle.execute(f"""{REPLICATED}; {ROWS};
+        CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER ignore_row AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION ignore_row()""")
+    oracle.assert_same_result(f"""INSERT INTO t SELECT id, part, note - 1 FROM t {clause}
+        ON CONFLICT (id) DO UPDATE SET note = excluded.note RETURNING *""")
+
+
+@pytest.mark.parametrize(
+    ("assignments", "trigger_body"),
+    [("note = note - 1", "new.id = new.note;"), ("part = part, id = copy_value(id - 1)", "")],
+    ids=["trigger", "volatile"],
+)
+def test_chain_in_the_second_key(oracle, assignments, trigger_body):
+    oracle.execute(f"""
+        CREATE TABLE t (part int, token uuid, id int, note int,
+            PRIMARY KEY (part, token), UNIQUE (part, id));
+        INSERT INTO t SELECT 1, md5(n::text)::uuid, n, n FROM generate_series(1, 200) n;
+        {COPY_FUNCTIONS};
+        CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN {trigger_body} RETURN new; END';
+        CREATE TRIGGER set_key BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_key()""")
+    oracle.assert_same_result(f"UPDATE t SET {assignments} RETURNING *")
 
 
 def test_chain_of_deleted_and_inserted_rows(oracle):

@@ -19,5 +19,11 @@
   got 23505. They now use the key order too. Cost: an UPDATE of a million rows with any BEFORE trigger took 7.4 to
   7.9 s instead of 3.4 to 3.5 s, and with random keys 9.2 to 9.5 s instead of 3.6 to 4.0 s (three consecutive runs
   each, on a shared machine).
+- **Several keys:** The independent test of writes found that the rows were sorted by the first key, such as
+  `(tenant, uuid)`, although the chain was in `(tenant, position)`. A key whose last column is assigned now comes
+  first, and then one whose last column is a number.
+- **Open:** An upsert from an unsorted table, and a volatile UPDATE whose key only a trigger sets, keep the lock
+  order and can get 23505. The key order needs all locks first. Every volatile UPDATE of a table with a BEFORE
+  trigger would then lock its rows before its function takes other locks, and could deadlock where PostgreSQL does not.
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/test_key_cycles.py`.

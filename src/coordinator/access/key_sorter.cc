@@ -12,6 +12,7 @@ extern "C" {
 #include "executor/executor.h"
 #include "executor/nodeModifyTable.h"
 #include "optimizer/optimizer.h"
+#include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteHandler.h"
 #include "utils/typcache.h"
@@ -38,15 +39,29 @@ bool may_reinsert_rows(const ModifyTableState& node) {
   return is_insertion(statement.planTree);
 }
 
-bool is_assigned(const ModifyTableState& node, ResultRelInfo* table, const UniqueKey& key) {
+// The higher a key's rank, the more likely its values form a chain.
+struct KeyRank {
+  bool is_assigned = false;
+  // The earlier columns usually name a group, such as a tenant.
+  bool is_last_column_assigned = false;
+  bool is_last_column_numeric = false;
+
+  auto operator<=>(const KeyRank&) const = default;
+};
+
+KeyRank rank_key(const ModifyTableState& node, ResultRelInfo* table, const UniqueKey& key) {
   const Bitmapset* assigned_columns =
       call_postgres([&] { return ExecGetUpdatedCols(table, node.ps.state); });
-  return std::ranges::any_of(key.columns, [&](ColumnNumber column) {
+  const auto is_assigned = [&](ColumnNumber column) {
     return std::ranges::any_of(
         list_input_columns(table->ri_RelationDesc, column), [&](ColumnNumber input) {
           return bms_is_member(input - FirstLowInvalidHeapAttributeNumber, assigned_columns);
         });
-  });
+  };
+  const ColumnNumber last_column = key.columns.back();
+  const Oid type_oid = TupleDescAttr(table->ri_RelationDesc->rd_att, last_column - 1)->atttypid;
+  return {std::ranges::any_of(key.columns, is_assigned), is_assigned(last_column),
+          call_postgres([&] { return TypeCategory(type_oid); }) == TYPCATEGORY_NUMERIC};
 }
 
 // Omits the columns that the statement's own table lacks, and those without a default order.
@@ -112,14 +127,18 @@ std::optional<KeySorter> KeySorter::try_make(ModifyTableState* node) {
   if (node->operation != CMD_UPDATE && node->operation != CMD_MERGE && !may_reinsert)
     return std::nullopt;
   std::optional<KeySorter> sorter;
+  KeyRank best_rank;
   for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
     if (!is_distributed_table(table.ri_RelationDesc)) continue;
     const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table.ri_RelationDesc);
+    const bool has_before_trigger =
+        table.ri_TrigDesc != nullptr && table.ri_TrigDesc->trig_update_before_row;
     for (const UniqueKey& key : descriptor->schema.unique_keys) {
-      if (may_reinsert || is_assigned(*node, &table, key))
-        return KeySorter(node, list_sort_columns(&table, key), true);
-      if (!sorter && table.ri_TrigDesc != nullptr && table.ri_TrigDesc->trig_update_before_row)
-        sorter = KeySorter(node, list_sort_columns(&table, key), false);
+      const KeyRank rank = rank_key(*node, &table, key);
+      const bool is_assigned = may_reinsert || rank.is_assigned;
+      if ((!is_assigned && !has_before_trigger) || (sorter && rank <= best_rank)) continue;
+      sorter = KeySorter(node, list_sort_columns(&table, key), is_assigned);
+      best_rank = rank;
     }
   }
   return sorter;
