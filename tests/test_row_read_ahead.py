@@ -191,20 +191,52 @@ def test_volatile_update_locks_in_the_order_of_other_updates(connection, is_part
     assert connection.execute(update).fetchall() == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a volatile condition must see the earlier changes, so the join cannot be sorted",
+def test_volatile_update_locks_a_heap_partition_last(connection):
+    connection.execute(f"""{VOLATILE_IDENTITY};
+        CREATE TABLE t (id int PRIMARY KEY, total bigint) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (30) USING heap;
+        CREATE TABLE other PARTITION OF t DEFAULT;
+        INSERT INTO t SELECT n, n FROM generate_series(1, 80) n""")
+    expected = connection.execute("UPDATE t SET total = 0 RETURNING id").fetchall()
+    update = "UPDATE t SET total = copy_value(total) RETURNING id"
+    assert connection.execute(update).fetchall() == expected
+
+
+SERIES_UPDATE = "UPDATE counters SET total = 0 FROM generate_series(1, 800) n WHERE n = id"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"{SERIES_UPDATE} AND copy_value(n + id) > 0",
+        f"{SERIES_UPDATE} AND copy_value(id) > 0",
+        """UPDATE counters SET total = (SELECT copy_value(n))
+            FROM generate_series(1, 800) n WHERE n = id""",
+        "DELETE FROM counters WHERE id IN (TABLE staging) AND copy_value(id) > 0",
+        """DELETE FROM counters
+            WHERE NOT EXISTS (SELECT FROM staging WHERE -n = id) AND copy_value(id) > 0""",
+        """DELETE FROM counters USING staging a LEFT JOIN staging b ON b.n = a.n + 1, staging c
+            WHERE a.n = id AND c.n = id AND copy_value(id + coalesce(b.n, 0)) > 0""",
+        pytest.param(
+            f"{SERIES_UPDATE} AND copy_value(n) > 0",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a volatile source must see the earlier changes, so it keeps its join side",
+            ),
+        ),
+    ],
+    ids=["join", "target", "subquery", "semijoin", "antijoin", "three_joins", "source"],
 )
-def test_volatile_join_condition_locks_in_the_order_of_other_updates(connection):
+def test_volatile_join_condition_locks_in_the_order_of_other_updates(connection, statement):
     connection.execute(f"""{COUNTERS}; {VOLATILE_IDENTITY};
-        SET enable_hashjoin = off;
-        ANALYZE counters""")
+        CREATE TABLE staging AS SELECT generate_series(1, 800) AS n;
+        ANALYZE counters, staging""")
     expected = connection.execute("UPDATE counters SET total = 0 RETURNING id").fetchall()
-    actual = connection.execute("""
-        UPDATE counters SET total = 0 FROM generate_series(1, 80) n
-        WHERE n = id AND copy_value(n + id) > 0 RETURNING id""").fetchall()
-    assert actual == expected
+    for setting in ("on", "off"):
+        with connection.transaction(force_rollback=True):
+            connection.execute(f"SET enable_hashjoin = {setting}")
+            assert connection.execute(f"{statement} RETURNING id").fetchall() == expected
 
 
 def test_assignment_sees_the_effect_of_an_earlier_one_in_a_join(oracle):
@@ -415,8 +447,18 @@ def test_recheck_finds_a_row_that_its_statement_has_moved(connect, new_id, is_ne
         "UPDATE counters SET id = copy_value(id - 1)",
         """MERGE INTO counters USING (SELECT id AS n FROM counters ORDER BY id) s ON id = n
             WHEN MATCHED THEN UPDATE SET id = n + 1""",
+        """UPDATE counters SET id = id - 1, total = (SELECT copy_value(total))
+            WHERE id NOT IN (TABLE readings)""",
+        pytest.param(
+            "UPDATE counters SET id = id - 1 WHERE copy_value(total) >= 0",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="the rows need the key order, and a volatile condition prevents early locks",
+            ),
+        ),
     ],
-    ids=["update", "volatile_update", "ordered_merge"],
+    ids=["update", "volatile_update", "ordered_merge", "volatile_subquery", "volatile_condition"],
 )
 def test_chain_of_keys_locks_in_the_order_of_other_updates(connect, statement):
     holder, connection, observer = connect(), connect(), connect()

@@ -6,6 +6,7 @@
 
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index_checks.h"
+#include "coordinator/access/join_order.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
 #include "coordinator/access/path_restriction.h"
@@ -60,6 +61,7 @@ struct {
   planner_hook_type plan_statement;
   get_relation_info_hook_type describe_relation;
   set_rel_pathlist_hook_type set_relation_paths;
+  set_join_pathlist_hook_type set_join_paths;
   ExecutorStart_hook_type start_executor;
   ExecutorRun_hook_type run_executor;
   ExecutorFinish_hook_type finish_executor;
@@ -132,6 +134,12 @@ void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,
   restrict_paths(root, relation, entry);
   call_if_set(previous_hooks.set_relation_paths, root, relation, index, entry);
   add_engine_path(root, relation, entry);
+}
+
+void set_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
+                    ::JoinType type, JoinPathExtraData* extra) {
+  call_if_set(previous_hooks.set_join_paths, root, join, outer, inner, type, extra);
+  keep_target_order(root, join, outer, inner, type, extra);
 }
 
 void start_executor(QueryDesc* query, int flags) {
@@ -316,6 +324,7 @@ void initialize_statements() {
                     std::exchange(planner_hook, plan_statement),
                     std::exchange(get_relation_info_hook, describe_relation),
                     std::exchange(set_rel_pathlist_hook, set_relation_paths),
+                    std::exchange(set_join_pathlist_hook, set_join_paths),
                     std::exchange(ExecutorStart_hook, start_executor),
                     std::exchange(ExecutorRun_hook, run_executor),
                     std::exchange(ExecutorFinish_hook, finish_executor),

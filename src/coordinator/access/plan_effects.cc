@@ -153,6 +153,29 @@ Effect find_source_effect(PlanState* node) {
   return find_tree_effect(std::move(roots), node);
 }
 
+Effect find_filter_effect(PlanState* node) {
+  if (node->plan->qual == NIL) return Effect::kNone;
+  std::vector<PlanState*> inputs;
+  visit_descendants(node->plan->qual, [&](Node* part, Index) {
+    if (!IsA(part, SubPlan)) return;
+    inputs.push_back(
+        as<PlanState>(list_nth(node->state->es_subplanstates, as<SubPlan>(part)->plan_id - 1)));
+  });
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    PlanState* input = inputs[index];
+    std::vector<PlanState*> children = list_children(input);
+    if (IsA(input, CteScanState)) children.push_back(as<CteScanState>(input)->cteplanstate);
+    for (List* subplans : {input->initPlan, input->subPlan}) {
+      foreach_node(SubPlanState, subplan, subplans) children.push_back(subplan->planstate);
+    }
+    for (PlanState* child : children) {
+      if (std::ranges::count(inputs, child) == 0) inputs.push_back(child);
+    }
+  }
+  return std::max(find_expression_effect({node->plan->qual}),
+                  find_tree_effect(std::move(inputs), nullptr));
+}
+
 Effect find_consumer_effect(PlanState* node, PlanState* root) {
   return std::max(find_node_effect(node), find_tree_effect({root}, node));
 }

@@ -25,6 +25,9 @@ bool is_table_append(const AppendState& append);
 // Includes all subplans of the statement.
 Effect find_source_effect(PlanState* node);
 
+// Returns the effect of the filter of `node`, with only the subplans that the filter runs.
+Effect find_filter_effect(PlanState* node);
+
 // Returns the effect of all that runs between two input rows of `node`, apart from subplans.
 // `root` is the root of the statement's plan.
 Effect find_consumer_effect(PlanState* node, PlanState* root);

@@ -19,7 +19,6 @@
 extern "C" {
 #include "common/hashfn.h"
 #include "executor/executor.h"
-#include "optimizer/clauses.h"
 #include "utils/datum.h"
 }
 
@@ -219,7 +218,8 @@ std::vector<ColumnNumber> trace_columns(PlanState* node, const std::vector<Colum
   return input_columns;
 }
 
-// Partitions are locked in the order of their OIDs. Pruning at run time relies on their positions.
+// Distributed partitions are locked in the order of their OIDs, and before the others. Pruning at
+// run time and asynchronous foreign scans rely on their positions.
 void sort_partitions(AppendState* append) {
   const std::span children(append->appendplans, append->as_nplans);
   const auto is_table_scan = [](PlanState* node) {
@@ -227,18 +227,12 @@ void sort_partitions(AppendState* append) {
   };
   // The branches of a UNION ALL keep their order.
   if (!append->as_valid_subplans_identified || !is_table_append(*append) ||
-      !std::ranges::all_of(children, is_table_scan)) {
+      append->as_nasyncplans > 0) {
     return;
   }
-  std::ranges::sort(children, {},
-                    [](PlanState* node) { return as<ScanState>(node)->ss_currentRelation->rd_id; });
-}
-
-bool has_filter_effect(PlanState* scan) {
-  auto* filter = as<Node>(scan->plan->qual);
-  return filter != nullptr && (find_strongest_effect(filter) != Effect::kNone ||
-                               (call_postgres([&] { return contain_subplans(filter); }) &&
-                                find_source_effect(scan) != Effect::kNone));
+  std::ranges::stable_sort(children, {}, [&](PlanState* node) {
+    return is_table_scan(node) ? as<ScanState>(node)->ss_currentRelation->rd_id : OID_MAX;
+  });
 }
 
 // Passes the sorted scans at or below `node`, and whether all their rows are among those of the
@@ -263,7 +257,7 @@ void install_key_order(ModifyTableState* node,
                                                             &ResultRelInfo::ri_RangeTableIndex);
                        if (table == tables.end()) return;
                        KeyOrder order{*sorter, &*table};
-                       if (keeps_all_rows && !has_filter_effect(scan))
+                       if (keeps_all_rows && find_filter_effect(scan) == Effect::kNone)
                          order.lock = make_lock_target(&*table);
                        instances[scan]->set_key_order(std::move(order));
                      });
