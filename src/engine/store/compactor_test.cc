@@ -159,10 +159,13 @@ TEST_F(CompactorTest, DeletionRecordsOfOneSegmentAreConsolidated) {
     call<WriteRowsReply>(WriteRows{transaction, replica, schema, {first_row_id + offset}});
     commit(transaction);
     synchronize();
-    // Waits for the background cleanup. The empty schema names no storage to merge.
-    call<EmptyReply>(CompactStorage{});
   }
-  EXPECT_LT(disk.get_records().size(), 150);
+  // The background cleanup may have fallen behind.
+  wait_until([&] {
+    synchronize();
+    return disk.get_records().size() < 150;
+  });
+  EXPECT_EQ(get_size().dead_row_count, 300) << "a merge has removed the records";
   restart();
   EXPECT_EQ(list_accounts(*capture()), make_accounts(300, 4700));
 }
