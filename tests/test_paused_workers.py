@@ -7,7 +7,7 @@ from harness.accounts import create_accounts
 from harness.manual_hosts import ManualHosts
 
 
-@pytest.mark.parametrize("worker_name", ["pg_mpp dispatcher", "pg_mpp succession"])
+@pytest.mark.parametrize("worker_name", ["pg_mpp dispatcher", "pg_mpp succession", "postmaster"])
 def test_coordinator_with_a_paused_worker_is_replaced(tmp_path, worker_name):
     with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
         hosts.start()

@@ -178,6 +178,8 @@ class Node:
 
     def _select_pids(self, worker_name: str | None) -> list[int]:
         """Without a name, also stops the postmaster, which could fork a child after the listing."""
+        if worker_name == "postmaster":
+            return [pid] if (pid := self.get_pid()) else []
         if worker_name:
             return self.get_worker_pids(worker_name)
         if postmaster_pid := self.get_pid():

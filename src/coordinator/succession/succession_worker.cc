@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <map>
 #include <thread>
 
@@ -152,6 +153,14 @@ std::vector<std::optional<VoteReply>> list_votes(CandidateClient& client) {
 
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
+// The state follows the process's name, which is in parentheses.
+bool is_postmaster_paused() {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", PostmasterPid)), line);
+  const std::string_view fields = std::string_view(line).substr(line.rfind(')') + 1);
+  return fields.starts_with(" T") || fields.starts_with(" t");
+}
+
 void request_promotion() {
   call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
 }
@@ -272,9 +281,11 @@ class SuccessionWorker final : SuccessionEnvironment {
 
  private:
   // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
+  // None counts while the postmaster is paused, because no new client can reach the dispatcher.
   bool check_dispatcher_stall() {
     const uint64_t heartbeat = get_shared_state().dispatcher_heartbeat;
-    if (std::exchange(dispatcher_heartbeat_, heartbeat) != heartbeat) dispatcher_silence_ = {};
+    if (std::exchange(dispatcher_heartbeat_, heartbeat) != heartbeat && !is_postmaster_paused())
+      dispatcher_silence_ = {};
     dispatcher_silence_ += kTickInterval;
     return dispatcher_silence_ > get_peer_timeout();
   }
