@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.accounts import run_in_background
 from harness.manual_hosts import ManualHosts
 
 VALUE = "SELECT min(value) FROM counters"
@@ -253,6 +254,53 @@ def test_stalled_standby_gives_a_monitor_no_old_result(hosts, reader, setup, cha
             reader.execute(query, prepare=True)
 
 
+def test_stalled_standby_uses_no_old_catalog_entry(hosts):
+    hosts.execute("""
+        CREATE ROLE dropped; CREATE SCHEMA dropped;
+        CREATE OPERATOR dropped.= (function = int4eq, leftarg = int, rightarg = int);
+        CREATE COLLATION dropped.bytes (locale = 'C');
+        CREATE TYPE dropped.pair AS (a int)""")
+    statements = [
+        "SELECT 1 OPERATOR(dropped.=) 1",
+        "SELECT 1 OPERATOR(dropped.=) ANY ('{1}')",
+        "SELECT 'a' < 'B' COLLATE dropped.bytes",
+        "SELECT FROM json_to_record('{}') AS (x dropped.pair)",
+        "SELECT json_query('{}', '$' RETURNING dropped.pair)",
+        "SELECT ARRAY[]::dropped.pair[]",
+        "SELECT set_config('ROLE', 'dropped', false)",
+        "SET default_text_search_config = 'public.newer_words'",
+    ]
+    hosts.execute("TABLE counters", hosts.standby)
+
+    def get_sqlstate(statement):
+        try:
+            with hosts.connect(hosts.standby) as connection:
+                connection.execute("SET statement_timeout = '3s'")
+                connection.execute(statement)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return None
+
+    with hosts.standby.pause("startup"):
+        hosts.execute("DROP SCHEMA dropped CASCADE; DROP ROLE dropped")
+        hosts.execute("CREATE TEXT SEARCH CONFIGURATION newer_words (copy = english)")
+        runs = {statement: run_in_background(get_sqlstate, statement) for statement in statements}
+        sqlstates = {statement: run.result() for statement, run in runs.items()}
+    assert set(sqlstates.values()) <= {"08006", "57014"}, sqlstates
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a worker of pg_dump --role must not wait"
+)
+def test_stalled_standby_refuses_a_dropped_role(hosts, reader):
+    hosts.execute("CREATE ROLE former")
+    reader.execute("TABLE counters")
+    with hosts.standby.pause("startup"):
+        hosts.execute("DROP ROLE former")
+        with pytest.raises(psycopg.Error):
+            reader.execute("SET ROLE former")
+
+
 def test_stalled_standby_answers_status_queries(hosts, reader):
     queries = [
         "SELECT now() - pg_last_xact_replay_timestamp(), pg_last_wal_replay_lsn()::text",
@@ -260,6 +308,8 @@ def test_stalled_standby_answers_status_queries(hosts, reader):
         "SELECT * FROM pg_stat_activity JOIN pg_roles ON oid = usesysid",
         "SELECT * FROM pg_stat_wal_receiver, pg_stat_database_conflicts, pg_stat_recovery_prefetch",
         "SELECT version(), current_setting('port'), count(*) FROM pg_settings",
+        "SELECT set_config('search_path', 'public', false)",
+        "SET ROLE NONE",
         "TABLE pg_replication_slots",
         "TABLE mpp.standby",
     ]

@@ -16,4 +16,6 @@
   rewrite proceeds, and they read the old storage. `WHERE CURRENT OF` gets 40001 while one of those is open.
 - **Open:** attach_partition_beside_locking_cursor: a cursor with `FOR UPDATE` or `FOR SHARE`, or a running statement that
   changes rows, still gets 55006. It would have to lock the copies of rows that it has yet to read.
+  Locking in the old storage would return rows that the transaction has changed since, and `WHERE CURRENT OF` would
+  still fail, only later.
 - **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.

@@ -1,5 +1,7 @@
 #include "coordinator/succession/catalog_dependence.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <span>
 #include <string_view>
@@ -12,6 +14,7 @@ extern "C" {
 #include "nodes/nodeFuncs.h"
 #include "nodes/plannodes.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 }
 
@@ -29,6 +32,10 @@ constexpr std::string_view kStatusFunctionPrefixes[] = {
 // The other stable ones with these prefixes take names, or describe the snapshot.
 constexpr std::string_view kCatalogFunctionPrefixes[] = {"current_schema",      "has_",   "pg_",
                                                          "row_security_active", "to_reg", "txid_"};
+
+constexpr std::string_view kCatalogSettings[] = {
+    "default_table_access_method", "default_tablespace", "default_text_search_config", "role",
+    "session_authorization",       "temp_tablespaces"};
 
 struct Sources {
   bool has_status_function = false;
@@ -72,12 +79,54 @@ bool may_read_catalog(Oid function_oid, void* context) {
          });
 }
 
+bool has_user_object(const List* oids) {
+  foreach_oid(object_oid, oids) {
+    if (object_oid >= FirstNormalObjectId) return true;
+  }
+  return false;
+}
+
+// Returns whether the node itself names a user's operator, collation or column type.
+bool names_user_object(Node* node) {
+  switch (nodeTag(node)) {
+    case T_DistinctExpr:
+    case T_NullIfExpr:
+    case T_OpExpr:
+      return reinterpret_cast<OpExpr*>(node)->opno >= FirstNormalObjectId;
+    case T_ScalarArrayOpExpr:
+      return castNode(ScalarArrayOpExpr, node)->opno >= FirstNormalObjectId;
+    case T_RowCompareExpr:
+      return has_user_object(castNode(RowCompareExpr, node)->opnos);
+    case T_SortGroupClause:
+      return std::max(castNode(SortGroupClause, node)->eqop,
+                      castNode(SortGroupClause, node)->sortop) >= FirstNormalObjectId;
+    case T_CollateExpr:
+      return castNode(CollateExpr, node)->collOid >= FirstNormalObjectId;
+    case T_RangeTblFunction:
+      return has_user_object(castNode(RangeTblFunction, node)->funccoltypes) ||
+             has_user_object(castNode(RangeTblFunction, node)->funccolcollations);
+    case T_TableFunc:
+      return has_user_object(castNode(TableFunc, node)->coltypes);
+    default:
+      return false;
+  }
+}
+
+// A computed name must pass: a worker of pg_dump uses one while its leader may block the replay.
+bool assigns_catalog_setting(Node* node) {
+  if (!IsA(node, FuncExpr) || castNode(FuncExpr, node)->funcid != F_SET_CONFIG) return false;
+  auto* name = static_cast<Node*>(linitial(castNode(FuncExpr, node)->args));
+  return IsA(name, Const) && !castNode(Const, name)->constisnull &&
+         is_catalog_setting(TextDatumGetCString(castNode(Const, name)->constvalue));
+}
+
 bool find_catalog_use(Node* node, void* context) {
   if (node == nullptr) return false;
+  if (names_user_object(node) || assigns_catalog_setting(node)) return true;
   switch (nodeTag(node)) {
     case T_Query:
       return query_tree_walker_impl(castNode(Query, node), find_catalog_use, context,
-                                    QTW_EXAMINE_RTES_BEFORE);
+                                    QTW_EXAMINE_RTES_BEFORE | QTW_EXAMINE_SORTGROUP);
     case T_RangeTblEntry: {
       // An expanded view keeps its OID.
       const Oid relation_oid = castNode(RangeTblEntry, node)->relid;
@@ -88,8 +137,11 @@ bool find_catalog_use(Node* node, void* context) {
     case T_SQLValueFunction:
       return castNode(SQLValueFunction, node)->op == SVFOP_CURRENT_SCHEMA;
     case T_ArrayCoerceExpr:
+    case T_ArrayExpr:
     case T_CoerceToDomain:
     case T_Const:
+    case T_JsonConstructorExpr:
+    case T_JsonExpr:
     case T_Param:
     case T_RowExpr:
       if (is_catalog_type(exprType(node))) return true;
@@ -106,6 +158,11 @@ bool is_catalog_independent(Query* query) {
   Sources sources;
   return !find_catalog_use(reinterpret_cast<Node*>(query), &sources) &&
          (sources.has_status_function || !sources.has_shared_catalog);
+}
+
+bool is_catalog_setting(const char* name) {
+  return std::ranges::any_of(kCatalogSettings,
+                             [&](auto setting) { return absl::EqualsIgnoreCase(name, setting); });
 }
 
 void mark_catalog_independent(PlannedStmt& plan) {

@@ -15,6 +15,9 @@ namespace mpp {
 // reads the catalog. It may join shared catalogs to a status function. Other tables are ignored.
 bool is_catalog_independent(Query* query);
 
+// Returns whether PostgreSQL looks up a new value of the setting in the catalog.
+bool is_catalog_setting(const char* name);
+
 // The mark survives in a cached plan.
 void mark_catalog_independent(PlannedStmt& plan);
 bool is_marked_catalog_independent(const PlannedStmt& plan);

@@ -241,9 +241,7 @@ void await_replay_before_utility(PlannedStmt* plan) {
     const char* name = castNode(VariableSetStmt, statement)->name;
     is_first_snapshot_final |=
         name != nullptr && strcmp(name, "TRANSACTION SNAPSHOT") == 0 && !IsSubTransaction();
-    if (name != nullptr &&
-        (strcmp(name, "role") == 0 || strcmp(name, "session_authorization") == 0))
-      await_replay_before_lookup();
+    if (name != nullptr && is_catalog_setting(name)) await_replay_before_lookup();
   } else if (PlannedStmtRequiresSnapshot(plan) && !IsA(statement, AlterSystemStmt)) {
     call_cpp(require_replay);
   }
