@@ -263,6 +263,29 @@ def test_old_disk_wins_no_tied_election(tmp_path, node_count, command):
             wait_until(lambda: hosts.execute(NOTES) == [(1,)], ignored_errors=(psycopg.Error,))
 
 
+def test_removed_node_confirms_no_read_of_the_standby(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        removed_node, stale_node, current_node = hosts.data_nodes
+        remove_node(hosts, removed_node)
+        stale_node.kill()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        hosts.wait_for_attachment()
+        old_disk = hosts.standby.copy_disk()
+        hosts.execute("INSERT INTO notes VALUES (1)")
+        hosts.coordinator.kill()
+        current_node.kill()
+        start_with_disk(hosts, removed_node)
+        start_with_disk(hosts, stale_node)
+        start_with_disk(hosts, hosts.standby, old_disk)
+        wait_until(
+            lambda: hosts.execute("SELECT 1", hosts.standby), ignored_errors=(psycopg.Error,)
+        )
+        with pytest.raises(psycopg.OperationalError, match="may lack commits"):
+            hosts.execute(NOTES, hosts.standby)
+
+
 def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
         hosts.start()

@@ -272,6 +272,19 @@ def test_file_of_a_base_with_the_content_of_another_is_not_reused(upgraded):
 
 
 @pytest.mark.previous_release
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only DDL converts that table")
+def test_upgrade_makes_a_referenced_table_logged(upgraded):
+    start_previous_release(upgraded, release="0.2.0")
+    upgraded.execute("""
+        CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY) USING heap;
+        CREATE UNLOGGED TABLE child (id int REFERENCES lookup)""")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    upgraded.start()
+    query = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
+    assert upgraded.fetch_value(query) == "p"
+
+
+@pytest.mark.previous_release
 def test_mirror_replaces_a_disk_that_is_lost_after_the_stop(upgraded):
     start_previous_release(upgraded, "--mirrors")
     store_tables(upgraded)

@@ -14,4 +14,7 @@
   cursor or pending triggers, because PostgreSQL checks the persistence at once. The referencing table, which
   `ALTER TABLE` requires to be unused, is now unlogged during that statement, and the referenced one becomes
   logged at the commit. This costs two more copies of the referencing table.
+- **Open:** unlogged_key_of_release_2: the upgrade leaves a key that an earlier release has stored, so the operator
+  must run `SET LOGGED` on its referenced table. No conversion in the upgrade was tried; it would copy tables of any size
+  into the WAL. The expected failure is `test_upgrade_makes_a_referenced_table_logged` in `tests/test_upgrade.py`.
 - **Test:** `tests/test_hidden_rewrites.py`.

@@ -12,10 +12,19 @@ from harness.waiting import wait_until
 
 class ManualHosts(Hosts):
     def __init__(
-        self, directory: Path, node_count: int = 2, settings: dict[str, str] | None = None
+        self,
+        directory: Path,
+        node_count: int = 2,
+        settings: dict[str, str] | None = None,
+        has_mirrors: bool = False,
     ) -> None:
         delays = {"mpp.promotion_delay": "0", "mpp.detachment_delay": "0"}
-        super().__init__(directory, node_count=node_count, settings=delays | (settings or {}))
+        super().__init__(
+            directory,
+            node_count=node_count,
+            has_mirrors=has_mirrors,
+            settings=delays | (settings or {}),
+        )
 
     def wait_for_state(self, state: str, node: Node | None = None) -> None:
         wait_until(

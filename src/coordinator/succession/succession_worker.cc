@@ -14,7 +14,9 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "common/serialization.h"
+#include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -36,6 +38,7 @@
 
 extern "C" {
 #include "access/transam.h"
+#include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "postmaster/bgworker.h"
@@ -204,6 +207,31 @@ void note_role_change(const SuccessionState& previous_state, OperatorCommand com
   if (had_partner && command == OperatorCommand::kForceAlone) confirm_history();
 }
 
+// Asks the data nodes whether they know a commit that this standby has not replayed.
+struct ReadCheck {
+  uint64_t round_number;
+  // Its replies are by node index.
+  std::unique_ptr<CandidateClient> client;
+  // Half of one of these sets stores each later commit, or an earlier change of the set.
+  std::array<std::set<NodeIndex>, 2> node_sets;
+};
+
+// Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.
+std::optional<ReadCheck> start_read_check() {
+  const uint64_t round_number = begin_confirmation_round({});
+  const CommitProgress progress = read_replayed_progress();
+  call_postgres(StartTransactionCommand);
+  const std::optional<ClusterLayout> layout = read_replayed_layout();
+  const auto quorum_nodes = layout ? read_quorum_nodes(*layout) : std::set<NodeIndex>();
+  call_postgres(CommitTransactionCommand);
+  if (!layout || read_replayed_progress() != progress) return std::nullopt;
+  std::vector<Voter> nodes;
+  for (const ClusterNode& node : layout->nodes) nodes.push_back({node.host, node.port});
+  return ReadCheck{round_number,
+                   start_requests(nodes, {.disk_progress = progress}),
+                   {quorum_nodes, list_nodes_with_replicas(layout->map)}};
+}
+
 class SuccessionWorker final : SuccessionEnvironment {
  public:
   // Returns false if the server is being stopped.
@@ -230,7 +258,7 @@ class SuccessionWorker final : SuccessionEnvironment {
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
     update_disk_progress(observation, wal_position);
     observation.is_disk_confirmed = is_history_confirmed();
-    confirm_reads_with_voters(observation.is_in_recovery);
+    confirm_reads_with_nodes(observation.is_in_recovery);
     previous_elections_ = std::exchange(elections_, {});
     // PostgreSQL would exit at the promotion of a blocked standby.
     const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
@@ -314,24 +342,28 @@ class SuccessionWorker final : SuccessionEnvironment {
     return 2 * silent_count < replies.size() + (is_tie_won ? 1 : 0);
   }
 
-  // While its coordinator is silent, a standby is current if most voters know no later commit.
-  void confirm_reads_with_voters(bool is_in_recovery) {
+  // While its coordinator is silent, a standby is current if most nodes with replicas know no later
+  // commit. A majority of the voters need not include any node that stores commits.
+  void confirm_reads_with_nodes(bool is_in_recovery) {
     const std::vector<ElectionRecord> records = succession_.get_status().state.records;
     if (!is_in_recovery || records.empty() || !is_commit_position_requested()) {
       read_check_.reset();
     } else if (read_check_) {
       const std::vector<std::optional<std::string>> replies = read_check_->client->get_replies();
-      const size_t consent_count = std::ranges::count(replies, serialize(false));
+      const auto has_majority = [&](const std::set<NodeIndex>& nodes) {
+        return 2 * std::ranges::count_if(
+                       nodes,
+                       [&](NodeIndex index) { return replies.at(index) == serialize(false); }) >
+               std::ssize(nodes);
+      };
       if (std::ranges::count(replies, serialize(true)) > 0) {
         read_check_.reset();
-      } else if (2 * consent_count > replies.size()) {
+      } else if (std::ranges::all_of(read_check_->node_sets, has_majority)) {
         report_no_later_commit(read_check_->round_number);
         read_check_.reset();
       }
     } else if (!is_commit_position_recent()) {
-      read_check_ = {
-          begin_confirmation_round({}),
-          start_requests(records.back().voters, {.disk_progress = read_replayed_progress()})};
+      read_check_ = start_read_check();
     }
   }
 
@@ -443,10 +475,6 @@ class SuccessionWorker final : SuccessionEnvironment {
   bool is_probing_voters_ = false;
   std::unique_ptr<CandidateClient> probe_;
   std::unique_ptr<CandidateClient> disk_check_;
-  struct ReadCheck {
-    uint64_t round_number;
-    std::unique_ptr<CandidateClient> client;
-  };
   std::optional<ReadCheck> read_check_;
   std::optional<CommitProgress> disk_progress_ = read_start_progress();
   std::optional<uint64_t> first_partner_position_;

@@ -149,6 +149,15 @@ ClusterLayout load_layout() {
   return layout;
 }
 
+std::optional<ClusterLayout> read_replayed_layout() {
+  // Reading the header would create a missing block.
+  const std::string path = fmt::format("global/{}", kLayoutFileNumber);
+  if (!std::filesystem::exists(path) || std::filesystem::file_size(path) <= BLCKSZ ||
+      read_header().first_block == 0)
+    return std::nullopt;
+  return read_layout();
+}
+
 size_t get_target_copy_count() {
   return std::max<size_t>(get_copy_count(), has_mirrored_layout ? 2 : 1);
 }
