@@ -144,7 +144,7 @@ def test_results_of_a_long_search_on_the_coordinator(start_cluster):
         "{0} ~ 'äb|{1}'",
         "{0} ~* 'Äb|{1}'",
         "regexp_count({0}, '€a|{1}')",
-        "regexp_substr({0}, 'b😀 ä|{1}')",
+        "regexp_substr({0}, 'b😀 😀|{1}')",
         "md5(regexp_replace({0}, '^|b|$|{1}', '<\\&>', 'gi'))",
         "md5(regexp_replace({0}, '(€)(x?)(a)(?:{1})?', '\\3\\2\\1', 'g'))",
         "md5(regexp_replace({0}, '(B)(.)y{{0,250}}z{{0,250}}', '\\2\\1', 'g'))",
