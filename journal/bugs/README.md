@@ -20,6 +20,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A restore wrote to the original's tablespace](backup_tablespace_race.md)
 - [A backup lacked shards of its own map](backup_unpublished_split.md)
 - [One faulty replica failed or hung every backup](backup_with_faulty_replica.md)
+- [A backup took over a wrong file from its base](base_backup_with_exchanged_file.md)
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
 - [A bulk UPDATE computed unaffected generated columns again](bulk_update_recomputes_generated.md)
@@ -47,8 +48,10 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
 - [A cursor keeps a setting's value from its first fetch](cursor_keeps_setting.md)
+- [A cursor misreads a partition that its session has detached](cursor_reads_detached_partition.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
 - [With two nodes, a cut link stalled the writers once for each shard](cut_link_stalls_each_shard.md)
+- [Without a spare node, a cut link stopped writes until its repair](cut_link_without_spare_node.md)
 - [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
 - [A damaged small segment made its whole node unusable](damaged_small_segment.md)
@@ -118,7 +121,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [The last living replica was removed in favor of a destroyed machine](last_replica_removed.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
-- [One unrepairable file keeps all tables of its shard at one copy (open)](lost_file_blocks_copies.md)
+- [One unrepairable file kept all tables of its shard at one copy](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
 - [A node that had lost its records removed the last intact copy of a file](lost_records_remove_intact_files.md)
@@ -214,6 +217,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An older snapshot sees a table that has become a heap table as empty](rewrite_to_heap_hides_rows.md)
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
 - [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
+- [Salvaged files kept a node from regaining its replicas](salvaged_files_block_copies.md)
 - [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
 - [A scalar subquery with two rows had no error below a LIMIT](scalar_subquery_second_row.md)
 - [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
@@ -247,9 +251,11 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
 - [A standby could not be created in a path with a colon](standby_path_with_colon.md)
 - [A query on the standby delayed its promotion](standby_query_delays_promotion.md)
+- [A removed node confirmed a standby's stale read](standby_read_confirmed_by_removed_node.md)
 - [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
+- [`mppctl stop --node` stopped the last copy of the replicated tables](stop_ignores_replicated_shard.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
 - [A subscription could not search a domain over an enum](subscription_enum_domain_index.md)
 - [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
