@@ -292,3 +292,18 @@ def test_prepared_statement_that_prunes_nothing_gets_a_generic_plan(connection):
         connection.execute("EXECUTE report (1)")
     plan_counts = "SELECT generic_plans FROM pg_prepared_statements WHERE name = 'report'"
     assert connection.execute(plan_counts).fetchall() == [(5,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stable condition is folded once")
+def test_condition_follows_a_setting_that_its_statement_changes(connection):
+    row_counts = []
+    for table, access_method in [("heap_orders", "USING heap"), ("orders", "")]:
+        connection.execute(
+            f"""SET app.budget = 10;
+            CREATE TABLE {table} {access_method} AS SELECT 0 AS v FROM generate_series(1, 100)"""
+        )
+        budget = "current_setting('app.budget')::int"
+        update = f"""UPDATE {table}
+            SET v = set_config('app.budget', ({budget} - 1)::text, false)::int WHERE {budget} > v"""
+        row_counts.append(connection.execute(update).rowcount)
+    assert row_counts == [10, 10]

@@ -35,6 +35,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A timeout acknowledged COMMIT PREPARED](commit_prepared_timeout.md)
 - [Two resizes stopped nodes that held shards](concurrent_resizes.md)
 - [An upsert took its own new rows for existing ones](concurrent_upsert_batches.md)
+- [A condition keeps a setting that its own statement changes (open)](condition_keeps_setting.md)
 - [A detachment needed a reload, a catalog and the checkpointer](configuration_error_blocks_failover.md)
 - [Sampling methods that choose blocks were refused](contrib_sampling_refused.md)
 - [The coordinator could not start during a resize](coordinator_restart_during_resize.md)
