@@ -267,6 +267,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
 - [A two-phase subscription stalled at its first prepared transaction](two_phase_subscription_stalls.md)
+- [A query over the first rows of an unbounded recursive CTE does not end (open)](unbounded_recursion_never_ends.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
 - [A sequence that had become logged repeated 32 values](unlogged_sequence_repeats.md)
