@@ -68,7 +68,7 @@ std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& 
 
 // Chooses the account and the runtime for this machine's servers.
 LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
-                                  const Options& options);
+                                  const Options& options, const FileDescriptor& lock);
 
 void start_cluster(const Options& options);
 void stop_cluster(const Options& options);

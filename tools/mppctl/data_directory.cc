@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,16 +16,8 @@
 namespace mppctl {
 namespace {
 
-// Waits for an initdb that an interrupted command has left running beside `directory`.
-FileDescriptor lock_staging_area(const fs::path& directory) {
-  FileDescriptor parent(directory.parent_path(), O_RDONLY);
-  check_system_call(flock(parent.get(), LOCK_EX), "lock", directory.parent_path());
-  return parent;
-}
-
 void run_initdb(const fs::path& directory, const LaunchContext& context,
                 const std::string& password) {
-  const FileDescriptor lock = lock_staging_area(directory);
   fs::remove_all(directory);
   fs::create_directory(directory);
   set_owner(directory, context.account);
@@ -36,7 +27,6 @@ void run_initdb(const fs::path& directory, const LaunchContext& context,
       {"--username=postgres", "--auth=scram-sha-256", "--pwfile=/dev/stdin", "--encoding=UTF8",
        "--locale=C.UTF-8", "--locale-provider=builtin", "--no-sync", "--no-instructions"});
   command.input = password + "\n";
-  command.lock = &lock;
   const CommandResult result = run_command(command);
   if (!result.is_success) throw_error("initdb failed:\n{}", result.output);
   const auto append_line = [&](const char* file_name, std::string_view line) {

@@ -6,7 +6,9 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <pwd.h>
+#include <sys/fsuid.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,6 +22,7 @@ namespace {
 
 // SYS_close_range on every architecture; not in old C libraries.
 constexpr long kCloseRangeSystemCall = 436;
+constexpr unsigned kCloseRangeOnExec = 4;
 
 bool switch_account(std::optional<Account> account) {
   return !account || (setgroups(0, nullptr) == 0 && setgid(account->group_id) == 0 &&
@@ -42,12 +45,12 @@ std::vector<int> list_numeric_entries(const fs::path& directory) {
   return numbers;
 }
 
-std::optional<char> get_postgres_state(pid_t pid) {
-  constexpr std::string_view kName = " (postgres) ";
+std::optional<char> get_process_state(pid_t pid, std::string_view program) {
+  const std::string name = fmt::format(" ({}) ", program);
   const std::string status = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
-  const size_t offset = status.find(kName);
+  const size_t offset = status.find(name);
   if (offset == status.npos) return std::nullopt;
-  const char state = status[offset + kName.size()];
+  const char state = status[offset + name.size()];
   return state == 'Z' || state == 'X' ? std::nullopt : std::optional(state);
 }
 
@@ -62,7 +65,25 @@ bool has_pending_kill(pid_t pid) {
 }
 
 bool has_working_directory(pid_t pid, const fs::path& directory, std::error_code& error) {
-  return fs::equivalent(fmt::format("/proc/{}/cwd", pid), directory, error);
+  const std::string link = fmt::format("/proc/{}/cwd", pid);
+  struct stat expected;
+  struct stat actual;
+  const auto read_status = [&](const char* path, struct stat& status) {
+    error.assign(stat(path, &status) == 0 ? 0 : errno, std::generic_category());
+  };
+  read_status(directory.c_str(), expected);
+  if (error) return false;
+  read_status(link.c_str(), actual);
+  if (error == std::errc::permission_denied && geteuid() == 0) {
+    // In a container, root lacks CAP_SYS_PTRACE, so this thread reads the link as the server's
+    // user.
+    const int group_id = setfsgid(expected.st_gid);
+    const int user_id = setfsuid(expected.st_uid);
+    read_status(link.c_str(), actual);
+    setfsuid(user_id);
+    setfsgid(group_id);
+  }
+  return !error && actual.st_dev == expected.st_dev && actual.st_ino == expected.st_ino;
 }
 
 }  // namespace
@@ -87,11 +108,12 @@ pid_t spawn_process(const Command& command, const FileDescriptor& output) {
   dup2(output.get(), STDERR_FILENO);
   const int last_descriptor = STDERR_FILENO + (command.lock != nullptr ? 1 : 0);
   if (command.lock != nullptr) fcntl(dup2(command.lock->get(), last_descriptor), F_SETFD, 0);
-  // The list lacks the files that other threads have opened since, and a server would keep their
-  // file system busy. It serves only kernels before 5.9.
-  if (syscall(kCloseRangeSystemCall, last_descriptor + 1, ~0U, 0) != 0) {
+  // The files stay open until the exec, so that a killed caller's lock is held until
+  // find_processes() can find this process. The list lacks the files that other threads have opened
+  // since, and a server would keep their file system busy. It serves only kernels before 5.11.
+  if (syscall(kCloseRangeSystemCall, last_descriptor + 1, ~0U, kCloseRangeOnExec) != 0) {
     for (const int descriptor : descriptors) {
-      if (descriptor > last_descriptor) close(descriptor);
+      if (descriptor > last_descriptor) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
     }
   }
   if (setsid() >= 0 && chdir(command.working_directory.c_str()) == 0 &&
@@ -145,21 +167,35 @@ bool can_read_paths(std::optional<Account> account, const std::vector<fs::path>&
 
 std::optional<char> get_server_process_state(pid_t pid, const fs::path& data_directory) {
   if (has_pending_kill(pid)) return std::nullopt;
-  const std::optional<char> state = get_postgres_state(pid);
+  const std::optional<char> state = get_process_state(pid, kServerProgramName);
   std::error_code error;
-  // In a container, even root may be unable to inspect a process of another user.
+  // In a container, even root may be unable to inspect a process of another user or group.
   const bool is_match =
       has_working_directory(pid, data_directory, error) || error == std::errc::permission_denied;
   return is_match ? state : std::nullopt;
 }
 
-std::vector<pid_t> find_server_processes(const fs::path& data_directory) {
+std::vector<pid_t> find_processes(std::string_view program, const fs::path& working_directory) {
   std::vector<pid_t> pids = list_numeric_entries("/proc");
   std::erase_if(pids, [&](pid_t pid) {
     std::error_code error;
-    return !has_working_directory(pid, data_directory, error) || !get_postgres_state(pid);
+    return !has_working_directory(pid, working_directory, error) ||
+           !get_process_state(pid, program);
   });
   return pids;
+}
+
+void kill_processes(std::string_view program, const fs::path& working_directory,
+                    Clock::time_point deadline) {
+  const auto have_all_exited = [&] {
+    const std::vector<pid_t> pids = find_processes(program, working_directory);
+    for (const pid_t pid : pids) kill(pid, SIGKILL);
+    return pids.empty();
+  };
+  if (!wait_until(have_all_exited, deadline)) {
+    throw_error("{} processes in \"{}\" did not exit after SIGKILL", program,
+                working_directory.string());
+  }
 }
 
 bool wait_until(const std::function<bool()>& condition, Clock::time_point deadline) {

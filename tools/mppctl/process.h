@@ -12,6 +12,9 @@ namespace mppctl {
 
 using Clock = std::chrono::steady_clock;
 
+inline constexpr char kServerProgramName[] = "postgres";
+inline constexpr std::chrono::seconds kExitTimeout{10};
+
 struct Command {
   // The first is the path of the program.
   std::vector<std::string> arguments;
@@ -46,7 +49,10 @@ bool can_read_paths(std::optional<Account> account, const std::vector<fs::path>&
 
 // Returns the state letter of /proc/PID/stat if `pid` is a live postgres process of the directory.
 std::optional<char> get_server_process_state(pid_t pid, const fs::path& data_directory);
-std::vector<pid_t> find_server_processes(const fs::path& data_directory);
+std::vector<pid_t> find_processes(std::string_view program, const fs::path& working_directory);
+// Sends SIGKILL to the result of find_processes() until that is empty. Throws at the deadline.
+void kill_processes(std::string_view program, const fs::path& working_directory,
+                    Clock::time_point deadline);
 
 // Returns false if `condition` is still false at the deadline.
 bool wait_until(const std::function<bool()>& condition, Clock::time_point deadline);

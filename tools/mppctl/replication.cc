@@ -29,6 +29,8 @@ class CredentialDirectory {
   CredentialDirectory(const Server& replica, const std::string& secret,
                       std::optional<Account> account)
       : path_(fs::weakly_canonical(replica.get_data_directory()).string() + ".copy") {
+    // The copy of a killed command may take hours, so it does not inherit the directory's lock.
+    kill_processes("pg_basebackup", path_, Clock::now() + kExitTimeout);
     fs::remove_all(path_);
     fs::create_directory(path_);
     fs::permissions(path_, fs::perms::owner_all);

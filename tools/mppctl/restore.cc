@@ -254,7 +254,7 @@ size_t restore_files(Options options, const fs::path& directory) {
   std::vector<Server> servers = select_servers(config, directory, {});
   for (const Server& server : servers) server.check_ports();
   std::erase_if(servers, [&](const Server& server) { return !is_in_backup(manifest, server); });
-  const LaunchContext context = make_launch_context(config, directory, options);
+  const LaunchContext context = make_launch_context(config, directory, options, lock);
   const absl::Cleanup remove_staging_directories = [&] {
     std::error_code ignored;
     for (const Server& server : servers) fs::remove_all(get_restore_directory(server), ignored);

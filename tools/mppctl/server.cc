@@ -15,7 +15,6 @@ namespace {
 
 constexpr char kLockFileName[] = "postmaster.pid";
 constexpr size_t kLockFileStateLine = 7;
-constexpr std::chrono::seconds kExitTimeout{10};
 
 }  // namespace
 
@@ -26,7 +25,8 @@ Command LaunchContext::make_command(const char* program, const fs::path& data_di
   Command command{.arguments = {runtime.server_prefix / "bin" / program, "-D",
                                 is_reachable ? data_directory : "/proc/self/cwd"},
                   .working_directory = data_directory,
-                  .account = account};
+                  .account = account,
+                  .lock = lock};
   command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
   return command;
 }
@@ -54,15 +54,7 @@ ServerStatus Server::get_status() const {
 }
 
 void Server::clean_up_after_crash(Clock::time_point deadline) const {
-  if (!fs::exists(data_directory_ / kLockFileName)) return;
-  const auto have_all_exited = [&] {
-    const std::vector<pid_t> pids = find_server_processes(data_directory_);
-    for (const pid_t pid : pids) kill(pid, SIGKILL);
-    return pids.empty();
-  };
-  if (!wait_until(have_all_exited, deadline)) {
-    throw_error("processes of node \"{}\" did not exit after SIGKILL", node_->name);
-  }
+  kill_processes(kServerProgramName, data_directory_, deadline);
   // The server would refuse to start if the pid is an unreaped process or has been reused. Its
   // shared memory segment still prevents a second server in this directory.
   fs::remove(data_directory_ / kLockFileName);
@@ -111,7 +103,9 @@ void Server::start(const LaunchContext& context) const {
     if (child_pid == 0 && !status.pid) {
       clean_up_after_crash(context.deadline);
       log_offset = fs::file_size(log_path_);
-      child_pid = spawn_process(context.make_command("postgres", data_directory_, {}), log);
+      Command command = context.make_command(kServerProgramName, data_directory_, {});
+      command.lock = nullptr;
+      child_pid = spawn_process(command, log);
     }
     return status.state == "running";
   };
@@ -130,7 +124,7 @@ void Server::stop(bool is_immediate, Clock::time_point deadline) const {
       check_system_call(-1, "signal the server of", data_directory_);
     }
     if (get_status().state == "paused") {
-      for (const pid_t paused_pid : find_server_processes(data_directory_)) {
+      for (const pid_t paused_pid : find_processes(kServerProgramName, data_directory_)) {
         kill(paused_pid, SIGCONT);
       }
     }

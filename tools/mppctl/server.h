@@ -15,8 +15,11 @@ struct LaunchContext {
   Runtime runtime;
   std::optional<Account> account;
   Clock::time_point deadline;
+  // The lock of the cluster directory.
+  const FileDescriptor* lock = nullptr;
 
-  // Returns a command that runs the server program on the data directory.
+  // Returns a command that runs the server program on the data directory. It inherits `lock`, so if
+  // mppctl is killed, the next command waits for the program.
   [[nodiscard]] Command make_command(const char* program, const fs::path& data_directory,
                                      const std::vector<std::string>& arguments) const;
 };
@@ -39,7 +42,8 @@ class Server {
   [[nodiscard]] bool has_data_directory() const;
   [[nodiscard]] ServerStatus get_status() const;
 
-  // Kills the processes that outlived a killed postmaster, and removes its lock file.
+  // Kills the processes that outlived a killed postmaster, and removes its lock file. Also kills a
+  // postmaster that a killed mppctl has started, and that has no lock file yet.
   // Precondition: the state is stopped.
   void clean_up_after_crash(Clock::time_point deadline) const;
   // Throws if another process listens on one of the node's ports.

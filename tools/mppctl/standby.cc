@@ -341,9 +341,8 @@ void wait_until_serving(Connection& connection, const Server& server, Clock::tim
 }
 
 // Returns a session of the running standby, once nothing but the election delays its promotion.
-Connection connect_for_promotion(const ClusterConfig& config, const fs::path& directory,
-                                 const Options& options, const Server& server) {
-  const LaunchContext context = make_launch_context(config, directory, options);
+Connection connect_for_promotion(const ClusterConfig& config, const Server& server,
+                                 const LaunchContext& context) {
   const auto has_started = [&] { return server.get_status().state != "starting"; };
   if (!wait_until(has_started, std::min(context.deadline, Clock::now() + kSessionTimeout))) {
     // After a checkpoint during a transaction with many savepoints, PostgreSQL accepts no session
@@ -565,7 +564,8 @@ void promote_standby(const Options& options) {
   if (!server.get_status().pid) {
     throw_error("standby \"{0}\" is not running; run \"mppctl start --node {0}\" first", name);
   }
-  Connection connection = connect_for_promotion(config, directory, options, server);
+  Connection connection =
+      connect_for_promotion(config, server, make_launch_context(config, directory, options, lock));
   const Server partner(*config.find_partner(server.get_node()), directory);
   const bool is_fenced =
       fence_local_partner(connection, partner, SuccessionRole::kPrimary, deadline);
@@ -598,7 +598,7 @@ void detach_standby(const Options& options) {
   const NodeConfig* partner = config.find_partner(server.get_node());
   if (partner == nullptr) throw_error("the cluster has no standby coordinator");
   const FileDescriptor lock = lock_directory(directory);
-  const LaunchContext context = make_launch_context(config, directory, options);
+  const LaunchContext context = make_launch_context(config, directory, options, lock);
   const bool was_stopped = !server.get_status().pid;
   if (was_stopped) configure_server(config, server, context);
   server.start(context);

@@ -200,14 +200,14 @@ void mark_edited_nodes(const ClusterConfig& stored, const ClusterConfig& config,
 }  // namespace
 
 LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
-                                  const Options& options) {
+                                  const Options& options, const FileDescriptor& lock) {
   // Servers inherit the limit. The dispatcher has a socket per session, an engine a file per
   // segment.
   mpp::raise_file_limit();
   const std::optional<Account> account =
       resolve_account(select_servers(config, directory, {}), options.user_name);
   return {prepare_runtime(account, directory), account,
-          Clock::now() + std::chrono::seconds(options.timeout_seconds)};
+          Clock::now() + std::chrono::seconds(options.timeout_seconds), &lock};
 }
 
 void start_cluster(const Options& options) {
@@ -240,7 +240,7 @@ void start_cluster(const Options& options) {
   }
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
-  LaunchContext context = make_launch_context(config, directory, options);
+  LaunchContext context = make_launch_context(config, directory, options, *lock);
 
   const std::optional<Server> standby =
       extract_unattached_standby(config, directory, options, servers);

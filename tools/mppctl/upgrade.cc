@@ -13,7 +13,6 @@ namespace mppctl {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
-constexpr std::chrono::seconds kValidationExitTimeout{3};
 
 // The script from 0.1.0 creates mpp.nodes and its function anew. Their privileges are restored
 // outside that script, where they would count as initial ones, which pg_dump omits.
@@ -269,10 +268,8 @@ bool discover_former_mirrors(ClusterConfig& config, const Options& options,
 
 void check_no_earlier_release_runs(const ClusterConfig& stored, const fs::path& directory) {
   for (const Server& server : select_servers(stored, directory, {})) {
-    // The server with which a killed start has validated the settings exits by itself.
     if (read_first_line(server.get_data_directory() / kSettingsFileName) != kSettingsHeader &&
-        !wait_until([&] { return !server.get_status().pid; },
-                    Clock::now() + kValidationExitTimeout)) {
+        server.get_status().pid) {
       throw_error("node \"{}\" runs another release than {}; stop the cluster before the upgrade",
                   server.get_node().name, MPP_VERSION);
     }
