@@ -239,6 +239,39 @@ def test_volatile_join_condition_locks_in_the_order_of_other_updates(connection,
             assert connection.execute(f"{statement} RETURNING id").fetchall() == expected
 
 
+@pytest.mark.parametrize("setting", ["enable_partitionwise_join = on", "geqo_threshold = 2"])
+def test_volatile_join_of_partitions_locks_in_the_order_of_other_updates(connection, setting):
+    for table, step in [("t", 10), ("staging", 1)]:
+        connection.execute(f"""
+            CREATE TABLE {table} (id int PRIMARY KEY, total bigint) PARTITION BY RANGE (id);
+            CREATE TABLE {table}_high PARTITION OF {table} FOR VALUES FROM (400) TO (900);
+            CREATE TABLE {table}_low PARTITION OF {table} FOR VALUES FROM (0) TO (400);
+            INSERT INTO {table} SELECT generate_series(1, 800, {step});
+            ANALYZE {table}""")
+    expected = connection.execute("UPDATE t SET total = 0 RETURNING id").fetchall()
+    connection.execute(f"{VOLATILE_IDENTITY}; SET {setting}")
+    update = """UPDATE t SET total = 0 FROM staging a, staging b
+        WHERE a.id = t.id AND b.id = t.id AND copy_value(t.id) > 0 RETURNING t.id"""
+    assert connection.execute(update).fetchall() == expected
+
+
+@pytest.mark.parametrize(
+    "condition",
+    ["t.price = s.price", "t.price = s.price AND t.region = s.region", "t.id = s.region"],
+    ids=["unhashable", "partly_hashable", "skewed"],
+)
+def test_volatile_join_does_not_compare_all_pairs(connection, condition):
+    connection.execute(f"""{VOLATILE_IDENTITY};
+        CREATE TABLE t AS
+            SELECT n AS id, n::money AS price, n % 2 AS region FROM generate_series(1, 20000) n;
+        CREATE TABLE s AS TABLE t;
+        ANALYZE t, s""")
+    explain = f"EXPLAIN DELETE FROM t USING s WHERE {condition} AND copy_value(t.id) > 0"
+    for work_mem in ("64kB", "4MB"):
+        connection.execute(f"SET work_mem = '{work_mem}'")
+        assert "Join Filter" not in str(connection.execute(explain).fetchall())
+
+
 def test_assignment_sees_the_effect_of_an_earlier_one_in_a_join(oracle):
     oracle.execute(f"{COUNTERS}; ALTER TABLE counters ADD tag text, ADD tag_copy text")
     oracle.assert_same_result("""

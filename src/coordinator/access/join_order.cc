@@ -21,6 +21,10 @@ extern "C" {
 namespace mpp {
 namespace {
 
+// The executor compares that many pairs of rows in less than 0.1 s.
+constexpr double kMaxNegligiblePairCount = 1e6;
+constexpr double kMaxCostRatio = 10;
+
 // add_paths_to_joinrel() calls the hook again.
 bool is_adding_paths = false;
 
@@ -32,6 +36,30 @@ bool has_target_order(const PlannerInfo& root, Path* path) {
   while (IsA(path, NestPath) || (IsA(path, HashPath) && as<HashPath>(path)->num_batches == 1))
     path = as<JoinPath>(path)->outerjoinpath;
   return IS_SIMPLE_REL(path->parent) && contains_target(root, *path->parent);
+}
+
+// Returns whether `join` tests pairs of rows for an equality that could be a merge or hash key.
+bool has_equality_filter(JoinPath* join) {
+  const List* hash_keys = IsA(join, HashPath) ? as<HashPath>(join)->path_hashclauses : NIL;
+  foreach_node(RestrictInfo, condition, join->joinrestrictinfo) {
+    if ((condition->mergeopfamilies != NIL || OidIsValid(condition->hashjoinoperator)) &&
+        !list_member_ptr(hash_keys, condition)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Path* find_cheapest_path(List* paths) {
+  return get_cheapest_path_for_pathkeys(paths, NIL, nullptr, TOTAL_COST, false);
+}
+
+// Returns whether `join` takes quadratic time on large inputs, which one of `alternatives` avoids.
+bool has_avoidable_quadratic_cost(JoinPath* join, List* alternatives) {
+  const Path* alternative = find_cheapest_path(alternatives);
+  return alternative != nullptr && has_equality_filter(join) &&
+         join->outerjoinpath->rows * join->innerjoinpath->rows > kMaxNegligiblePairCount &&
+         join->path.total_cost > kMaxCostRatio * alternative->total_cost;
 }
 
 bool has_effect(void* tree) {
@@ -146,8 +174,14 @@ void keep_target_order(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, R
     });
   });
   List* new_paths = std::exchange(join->pathlist, old_paths);
-  Path* cheapest = get_cheapest_path_for_pathkeys(new_paths, NIL, nullptr, TOTAL_COST, false);
-  if (cheapest == nullptr || !has_target_order(*root, cheapest)) return;
+  Path* cheapest = find_cheapest_path(new_paths);
+  if (cheapest == nullptr || !has_target_order(*root, cheapest) ||
+      has_avoidable_quadratic_cost(as<JoinPath>(cheapest), old_paths)) {
+    return;
+  }
+  // As in try_partitionwise_join(), this rules out joins of single partitions, whose paths would
+  // replace these.
+  join->nparts = 0;
   List* paths = list_concat(new_paths, std::exchange(join->pathlist, NIL));
   foreach_ptr(Path, path, paths) {
     if (has_target_order(*root, path)) add_path(join, path);

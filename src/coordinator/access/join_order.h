@@ -14,7 +14,8 @@ namespace mpp {
 
 // Replaces the paths of `join` in such a statement by those that keep the target's order. Does
 // nothing if the other input has an effect or an order of its own, or if it needs a hash join in
-// several batches. Takes the arguments of set_join_pathlist_hook, and reports errors with ereport.
+// several batches or quadratic time. Takes the arguments of set_join_pathlist_hook, and reports
+// errors with ereport.
 void keep_target_order(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
                        JoinType type, JoinPathExtraData* extra);
 
