@@ -9,7 +9,7 @@ import pytest
 
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
-from harness.shards import list_copy_counts, wait_for_balance, wait_for_removal
+from harness.shards import keep_three_copies, list_copy_counts, wait_for_balance, wait_for_removal
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -32,14 +32,6 @@ def copy_idle_disk(coordinator):
     """Waits for the resolver's last new transaction id, which would give the old disk away."""
     time.sleep(2)
     return coordinator.copy_disk()
-
-
-def keep_three_copies(cluster):
-    cluster.stop()
-    path = cluster.directory / "cluster.toml"
-    path.write_text(re.sub(r"mirrors = \w+", "mirrors = 2", path.read_text()))
-    cluster.start()
-    wait_until(lambda: set(list_copy_counts(cluster)) == {3})
 
 
 def start_nodes(cluster, nodes):

@@ -11,6 +11,7 @@ from harness import run_mppctl, wait_until
 from harness.commands import get_mppctl_error
 from harness.shards import (
     flip_middle_bit,
+    keep_three_copies,
     list_copy_counts,
     list_segment_files,
     list_shards,
@@ -109,10 +110,18 @@ def test_node_without_records_keeps_the_last_intact_files(start_cluster):
     assert cluster.execute(query) == [(200000, 20000100000)]
 
 
+@pytest.mark.parametrize("copy_count", [2, 3])
 @pytest.mark.parametrize("is_mirror_damaged", [False, True])
-def test_full_node_reuses_or_removes_its_salvaged_files(start_cluster, is_mirror_damaged):
-    cluster = start_cluster(2, {"mpp.scrub_rate": 0, "autovacuum": "off"}, has_mirrors=True)
-    node, mirror = cluster.data_nodes
+def test_full_node_reuses_or_removes_its_salvaged_files(
+    start_cluster, is_mirror_damaged, copy_count
+):
+    settings = {"mpp.scrub_rate": 0, "autovacuum": "off"}
+    cluster = start_cluster(copy_count, settings, has_mirrors=True)
+    node, *mirrors = cluster.data_nodes
+    if copy_count == 3:
+        keep_three_copies(cluster)
+        wait_for_balance(cluster)
+    shard_count = len(list_copy_counts(cluster))
     creation = """CREATE TABLE {} WITH (mpp.distributed_by = 'id') AS
         SELECT {} AS id FROM generate_series(1, {}) n"""
     # The key 0 is in the first shard.
@@ -128,14 +137,16 @@ def test_full_node_reuses_or_removes_its_salvaged_files(start_cluster, is_mirror
     cluster.stop(node)
     for (path,) in record_paths:
         (node.data_directory / path).write_bytes(b"")
-    old_paths = set(list_segment_files(mirror))
+    old_paths = {path for mirror in mirrors for path in list_segment_files(mirror)}
     cluster.execute("TRUNCATE drafts; INSERT INTO drafts SELECT 0 FROM generate_series(1, 20000)")
-    if is_mirror_damaged:
+    for mirror in mirrors if is_mirror_damaged else []:
         (path,) = set(list_segment_files(mirror)) - old_paths
         flip_middle_bit(path)
     run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
     query = "SELECT shard FROM mpp.shards WHERE state = 'stale'"
-    wait_until(lambda: cluster.execute(query) == [(0,)] and len(list_shards(cluster, node)) == 8)
+    wait_until(
+        lambda: cluster.execute(query) == [(0,)] and len(list_shards(cluster, node)) == shard_count
+    )
     obsolete_paths = [
         node.data_directory / "mpp_segments/salvaged" / name for name in obsolete_names
     ]

@@ -75,6 +75,8 @@ struct CopyReplica {
   bool keeps_damaged_files = false;
   // The round starts with remove_obsolete_salvaged_files().
   bool removes_obsolete_files = false;
+  // The configured number of replicas of each shard.
+  uint64_t copy_count = 0;
 };
 
 struct SplitPart {

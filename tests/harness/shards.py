@@ -1,11 +1,13 @@
 """Queries of the view mpp.shards, for tests of replicas."""
 
+import re
 from pathlib import Path
 from typing import Protocol
 
 import psycopg
 from psycopg.rows import TupleRow
 
+from harness.cluster import Cluster
 from harness.node import Node
 from harness.waiting import wait_until
 
@@ -30,6 +32,14 @@ def list_copy_counts(cluster: SqlTarget) -> list[int]:
         " FROM mpp.shards WHERE shard >= 0 AND state <> 'obsolete' GROUP BY shard"
     )
     return [count for (count,) in cluster.execute(query)]
+
+
+def keep_three_copies(cluster: Cluster) -> None:
+    cluster.stop()
+    path = cluster.directory / "cluster.toml"
+    path.write_text(re.sub(r"mirrors = \w+", "mirrors = 2", path.read_text()))
+    cluster.start()
+    wait_until(lambda: set(list_copy_counts(cluster)) == {3})
 
 
 def wait_for_removal(cluster: SqlTarget, node: Node) -> None:

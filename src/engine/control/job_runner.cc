@@ -205,15 +205,16 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
   };
   for (const ReplicaLocation source : job.sources) {
     if (job.kind == JobKind::kCopy) {
-      send_request(job.node_index,
-                   CopyReplica{.replica = {job.shard_id, job.replica_id},
-                               .source = source,
-                               .verifies_local_files = job.verifies_local_files,
-                               .is_last_round = is_last_round,
-                               .repair_sources = job.repair_sources,
-                               .keeps_damaged_files = job.keeps_damaged_files,
-                               .removes_obsolete_files =
-                                   job.removes_obsolete_files && job.round_count == 1});
+      send_request(
+          job.node_index,
+          CopyReplica{.replica = {job.shard_id, job.replica_id},
+                      .source = source,
+                      .verifies_local_files = job.verifies_local_files,
+                      .is_last_round = is_last_round,
+                      .repair_sources = job.repair_sources,
+                      .keeps_damaged_files = job.keeps_damaged_files,
+                      .removes_obsolete_files = job.removes_obsolete_files && job.round_count == 1,
+                      .copy_count = options_.copy_count});
     } else if (job.kind == JobKind::kSplit) {
       send_request(source.node_index, SplitReplica{{job.shard_id, source.replica_id},
                                                    job.parts,

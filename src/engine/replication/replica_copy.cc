@@ -14,14 +14,15 @@ namespace {
 constexpr int kMovePauseFactor = 6;
 constexpr auto kMaxMovePause = std::chrono::seconds(3);
 
-}  // namespace
-
+// Returns whether no other shard has more replicas.
 bool has_all_replicas(const ShardMap& map, ShardId shard_id) {
   const Shard* shard = map.find_shard(shard_id);
   return shard != nullptr && std::ranges::none_of(map.shards, [&](const Shard& other) {
            return other.replicas.size() > shard->replicas.size();
          });
 }
+
+}  // namespace
 
 std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
   std::set<std::string> file_names;

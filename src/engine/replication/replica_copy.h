@@ -52,9 +52,6 @@ class CopyRound {
 // A round that has fetched or written more than this counts as large.
 inline constexpr uint64_t kMaxUnpacedByteCount = uint64_t{4} << 20;
 
-// Returns whether no other shard has more replicas.
-bool has_all_replicas(const ShardMap& map, ShardId shard_id);
-
 std::set<std::string> list_damaged_file_names(const SegmentFiles& files);
 
 }  // namespace mpp

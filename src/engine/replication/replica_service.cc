@@ -154,7 +154,8 @@ void ReplicaService::handle(const Requester& requester, CopyReplica request) {
 void ReplicaService::copy_replica(const Requester& requester, const CopyReplica& request) {
   PeerClient& peers = environment_.peers;
   const NodeIndex source_node = request.source.node_index;
-  if (request.removes_obsolete_files) remove_obsolete_salvaged_files(environment_);
+  if (request.removes_obsolete_files)
+    remove_obsolete_salvaged_files(environment_, request.copy_count);
   CopyRound round(environment_, staging_, requester, request);
   const GetReplicaManifest manifest_request{{request.replica.shard_id, request.source.replica_id},
                                             request.is_last_round};

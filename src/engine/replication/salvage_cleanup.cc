@@ -1,7 +1,6 @@
 #include "engine/replication/salvage_cleanup.h"
 
 #include "common/log.h"
-#include "engine/replication/replica_copy.h"
 
 namespace mpp {
 namespace {
@@ -35,7 +34,7 @@ std::vector<LeaderFile> list_leader_files(const ReplicationEnvironment& environm
 
 }  // namespace
 
-void remove_obsolete_salvaged_files(const ReplicationEnvironment& environment) {
+void remove_obsolete_salvaged_files(const ReplicationEnvironment& environment, size_t copy_count) {
   const std::shared_ptr<const ShardMap> map = environment.announced_map;
   if (map->shards.empty()) return;
   SalvagedFiles& salvaged_files = environment.files.get_salvaged_files();
@@ -45,7 +44,9 @@ void remove_obsolete_salvaged_files(const ReplicationEnvironment& environment) {
     for (const LeaderFile& file : files) obsolete_keys.erase(file.content_key);
     if (obsolete_keys.empty()) return;
     for (const auto& [shard, content_key] : files) {
-      if (shard->replicas.size() > 1 && has_all_replicas(*map, shard->id)) continue;
+      if (shard->id != kReplicatedShardId &&
+          shard->replicas.size() >= std::max<size_t>(copy_count, 2))
+        continue;
       if (environment.verify_remote_file(shard->get_leader_node(), content_key).is_damaged)
         throw_error(sqlstate::kDataCorrupted, "shard {} has a damaged file", shard->id);
     }
