@@ -105,7 +105,7 @@ bool NodeMonitor::may_evict_node(NodeIndex node_index, const ControlOptions& opt
     usable_count += has_recent_report(index) && !nodes_[index].is_leaving() ? 1 : 0;
     evicted_count += nodes_[index].is_evicted ? 1 : 0;
   }
-  if (options.copy_count <= 1 || options.slow_flush_latency.count() <= 0) return false;
+  if (options.copy_count <= 1) return false;
   // A partitioned node only gives up its leaderships, so no other node needs to take its replicas.
   if (nodes_[node_index].connection.is_partitioned) return usable_count > 1;
   return usable_count > options.copy_count &&
@@ -142,8 +142,9 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
       history.network_excuse_end = now_ + kMaxNetworkVerdictAge;
     }
     const bool has_high_latency =
-        (connection.flush_latency > limit && !is_transferring(index)) ||
-        (connection.has_slow_network && now_ >= history.network_excuse_end);
+        options.slow_flush_latency.count() > 0 &&
+        ((connection.flush_latency > limit && !is_transferring(index)) ||
+         (connection.has_slow_network && now_ >= history.network_excuse_end));
     // A node that is only paused must be able to catch up at once when it continues.
     const bool is_slow = has_recent_report(index) && median <= kMaxMedianLatency &&
                          (connection.is_partitioned || has_high_latency);

@@ -390,6 +390,24 @@ TEST(ShardControllerTest, PartitionedNodeLosesItsLeadershipsWithoutASpareNode) {
   }
 }
 
+TEST(ShardControllerTest, ZeroSlowFlushLatencyEvictsOnlyPartitionedNodes) {
+  ModelCluster cluster(4, 2);
+  cluster.options.slow_flush_latency = {};
+  ASSERT_TRUE(cluster.controller->try_set_options(cluster.options));
+  NodeConnection& connection = cluster.nodes[0].connection;
+  connection.has_slow_network = true;
+  cluster.run_with_all_copies(60s);
+  cluster.expect_balanced();
+
+  connection.is_partitioned = connection.is_partition_suspected = true;
+  cluster.run_with_all_copies(5s);
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
+
+  connection.is_partitioned = connection.is_partition_suspected = false;
+  cluster.run_with_all_copies(25s);
+  cluster.expect_balanced();
+}
+
 TEST(ShardControllerTest, SlowNetworkVerdictFromACatchUpEvictsNoNode) {
   ModelCluster cluster(8, 2);
   cluster.stop_node(3);
