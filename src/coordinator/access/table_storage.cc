@@ -41,20 +41,37 @@ namespace {
 // PostgreSQL's assumption for a heap of ten pages, at 32 bytes per row.
 constexpr double kDefaultRowCount = 2550;
 
-// Skips the followers that are down, and the nodes that lose their replicas meanwhile.
-void compact_storage(const TableDescriptor& table) {
+// Skips the replicas that are down, unless a shard has no other.
+std::map<NodeIndex, CompactStorage> make_compaction_requests(const TableDescriptor& table) {
   std::map<NodeIndex, CompactStorage> requests;
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   for (const Shard& shard : get_table_shards(*map, table)) {
     for (const auto& [node_index, replica_id] : shard.replicas) {
-      if (node_index == shard.get_leader_node() || is_node_up(node_index))
-        requests[node_index] = {table.schema};
+      if (is_node_up(node_index)) requests[node_index] = {table.schema};
+    }
+    if (std::ranges::none_of(shard.replicas, [&](ReplicaLocation replica) {
+          return requests.contains(replica.node_index);
+        }))
+      requests[shard.get_leader_node()] = {table.schema};
+  }
+  return requests;
+}
+
+// A compaction is idempotent, so it is repeated like a read after the loss of a node.
+void compact_storage(const TableDescriptor& table) {
+  for (ReadRetry retry;;) {
+    retry.start_attempt();
+    try {
+      // A node whose disk hangs stays connected after its removal.
+      request_from_nodes<EmptyReply>(make_compaction_requests(table), [](NodeIndex node_index) {
+        return has_listed_replica(*get_shard_map(), node_index);
+      });
+      return;
+    } catch (const Error& error) {
+      if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !retry.should_retry(error))
+        throw;
     }
   }
-  // A node whose disk hangs stays connected after its removal.
-  request_from_nodes<EmptyReply>(requests, [](NodeIndex node_index) {
-    return has_listed_replica(*get_shard_map(), node_index);
-  });
 }
 
 void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated) {
