@@ -100,25 +100,38 @@ def test_recovered_heap_row_is_not_read_before_it_is_replicated(hosts):
             hosts.execute("SELECT * FROM notes")
 
 
-def test_commits_survive_the_repair_of_a_two_site_partition(hosts):
+@pytest.mark.parametrize("is_standby_restarted", [False, True])
+def test_commits_survive_the_repair_of_a_two_site_partition(hosts, is_standby_restarted):
     """Pauses emulate a partition with a coordinator and a copy of every row on each side."""
     old = hosts.coordinator
     new_side, old_side = (
         [node for node in hosts.nodes if node.data_directory.parent == data.data_directory.parent]
         for data in hosts.data_nodes
     )
-    hosts.standby.kill()
     with ExitStack() as old_pauses:
         with ExitStack() as new_pauses:
+            if is_standby_restarted:
+                hosts.standby.kill()
+            else:
+                hosts.execute("TABLE notes", hosts.standby)
+                new_pauses.enter_context(hosts.standby.pause())
+                # The socket would otherwise deliver the WAL of the partition afterwards.
+                termination = "SELECT pg_terminate_backend(pid) FROM pg_stat_replication"
+                wait_until(lambda: not hosts.execute(termination))
             for node in new_side:
                 new_pauses.enter_context(node.pause())
             with pytest.raises(psycopg.OperationalError):
                 hosts.execute(BALANCE)
             for node in [old, *old_side]:
                 old_pauses.enter_context(node.pause())
-        hosts.run("start", hosts.standby)
-        # One of two data nodes cannot confirm the disk of a restarted standby.
-        hosts.promote("--force")
+        if is_standby_restarted:
+            hosts.run("start", hosts.standby)
+            # One of two data nodes cannot confirm the disk of a restarted standby.
+            refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
+            assert "did not get enough votes" in refusal.stderr
+            hosts.promote("--force")
+        else:
+            hosts.promote()
         wait_until(lambda: hosts.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
     with pytest.raises(psycopg.OperationalError):
         hosts.execute(BALANCE, old)

@@ -26,4 +26,5 @@
   load the map before its promotion, which cannot be undone, so that case needs `--force` too.
 - **Test:** `test_old_disk_wins_no_tied_election` and
   `test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk` in `tests/test_old_coordinator_disks.py`.
-  `test_commits_survive_the_repair_of_a_two_site_partition` is the second case, and now forces its promotion.
+  `test_commits_survive_the_repair_of_a_two_site_partition` has the second case, with the refusal and a forced promotion,
+  and the unforced promotion of a standby that has kept running.
