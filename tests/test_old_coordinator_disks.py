@@ -286,6 +286,28 @@ def test_removed_node_confirms_no_read_of_the_standby(tmp_path):
             hosts.execute(NOTES, hosts.standby)
 
 
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_node_that_has_lost_a_commit_confirms_no_read_of_the_standby(hosts, is_disk_empty):
+    stale_node, replaced_node, current_node = hosts.data_nodes
+    with stale_node.pause():
+        wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+        hosts.execute("CREATE SCHEMA later")
+        hosts.wait_for_attachment()
+        with hosts.coordinator.pause():
+            old_standby_disk, old_disk = hosts.standby.copy_disk(), replaced_node.copy_disk()
+        hosts.execute("INSERT INTO notes VALUES (1)")
+        for node in (hosts.coordinator, hosts.standby, current_node):
+            node.kill()
+    if is_disk_empty:
+        replaced_node.destroy()
+        shutil.rmtree(replaced_node.data_directory)
+    start_with_disk(hosts, replaced_node, None if is_disk_empty else old_disk)
+    start_with_disk(hosts, hosts.standby, old_standby_disk)
+    wait_until(lambda: hosts.execute("SELECT 1", hosts.standby), ignored_errors=(psycopg.Error,))
+    with pytest.raises(psycopg.OperationalError, match="may lack commits"):
+        hosts.execute(NOTES, hosts.standby)
+
+
 def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
         hosts.start()

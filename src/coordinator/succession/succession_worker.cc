@@ -15,6 +15,7 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
+#include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/history_check.h"
@@ -146,12 +147,18 @@ std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters
   return std::make_unique<CandidateClient>(std::move(options), serialize(request));
 }
 
-std::vector<std::optional<VoteReply>> list_votes(CandidateClient& client) {
-  std::vector<std::optional<VoteReply>> votes;
+template <typename Reply>
+std::vector<std::optional<Reply>> list_replies(CandidateClient& client) {
+  std::vector<std::optional<Reply>> replies;
   for (const std::optional<std::string>& reply : client.get_replies()) {
-    votes.push_back(reply ? std::optional(deserialize<VoteReply>(*reply)) : std::nullopt);
+    replies.push_back(reply ? std::optional(deserialize<Reply>(*reply)) : std::nullopt);
   }
-  return votes;
+  return replies;
+}
+
+bool has_objection(std::span<const std::optional<DiskCheckReply>> replies) {
+  return std::ranges::any_of(
+      replies, [](const auto& reply) { return reply && reply->is_requester_outdated; });
 }
 
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
@@ -185,7 +192,7 @@ void end_recovery_without_sessions() {
       start_requests(record.voters, {record.id, Candidate::kStandby, read_replayed_progress()});
   for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
     std::this_thread::sleep_for(kTickInterval);
-    if (count_votes(record, list_votes(*client), Candidate::kStandby, false) ==
+    if (count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) ==
         ElectionResult::kWon)
       return request_promotion();
   }
@@ -214,6 +221,25 @@ struct ReadCheck {
   std::unique_ptr<CandidateClient> client;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets;
+  LoggedVotes votes;
+
+  // A node that has restarted since `record` may have a disk that lacks a commit, but is newer than
+  // `votes`. As in an election, it counts only if all nodes answer.
+  [[nodiscard]] bool is_confirmed(std::span<const std::optional<DiskCheckReply>> replies,
+                                  const ElectionRecord& record) const {
+    return std::ranges::all_of(node_sets, [&](const std::set<NodeIndex>& nodes) {
+      const bool have_all_answered =
+          std::ranges::all_of(nodes, [&](NodeIndex index) { return replies[index].has_value(); });
+      const auto is_consent = [&](NodeIndex index) {
+        const std::optional<DiskCheckReply>& reply = replies[index];
+        return reply && reply->cluster_id == votes.cluster_id && reply->node_index == index &&
+               reply->vote_number >= votes.vote_numbers[index] &&
+               (have_all_answered ||
+                std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
+      };
+      return 2 * std::ranges::count_if(nodes, is_consent) > std::ssize(nodes);
+    });
+  }
 };
 
 // Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.
@@ -223,13 +249,15 @@ std::optional<ReadCheck> start_read_check() {
   call_postgres(StartTransactionCommand);
   const std::optional<ClusterLayout> layout = read_replayed_layout();
   const auto quorum_nodes = layout ? read_quorum_nodes(*layout) : std::set<NodeIndex>();
+  LoggedVotes votes = layout ? read_replayed_votes() : LoggedVotes();
   call_postgres(CommitTransactionCommand);
   if (!layout || read_replayed_progress() != progress) return std::nullopt;
   std::vector<Voter> nodes;
   for (const ClusterNode& node : layout->nodes) nodes.push_back({node.host, node.port});
   return ReadCheck{round_number,
                    start_requests(nodes, {.disk_progress = progress}),
-                   {quorum_nodes, list_nodes_with_replicas(layout->map)}};
+                   {quorum_nodes, list_nodes_with_replicas(layout->map)},
+                   std::move(votes)};
 }
 
 class SuccessionWorker final : SuccessionEnvironment {
@@ -349,16 +377,10 @@ class SuccessionWorker final : SuccessionEnvironment {
     if (!is_in_recovery || records.empty() || !is_commit_position_requested()) {
       read_check_.reset();
     } else if (read_check_) {
-      const std::vector<std::optional<std::string>> replies = read_check_->client->get_replies();
-      const auto has_majority = [&](const std::set<NodeIndex>& nodes) {
-        return 2 * std::ranges::count_if(
-                       nodes,
-                       [&](NodeIndex index) { return replies.at(index) == serialize(false); }) >
-               std::ssize(nodes);
-      };
-      if (std::ranges::count(replies, serialize(true)) > 0) {
+      const auto replies = list_replies<DiskCheckReply>(*read_check_->client);
+      if (has_objection(replies)) {
         read_check_.reset();
-      } else if (std::ranges::all_of(read_check_->node_sets, has_majority)) {
+      } else if (read_check_->is_confirmed(replies, records.back())) {
         report_no_later_commit(read_check_->round_number);
         read_check_.reset();
       }
@@ -374,9 +396,7 @@ class SuccessionWorker final : SuccessionEnvironment {
           start_requests(state.records.empty() ? list_voters() : state.records.back().voters,
                          {.disk_progress = disk_progress_});
     }
-    return std::ranges::any_of(disk_check_->get_replies(), [](const auto& reply) {
-      return reply && deserialize<bool>(*reply);
-    });
+    return has_objection(list_replies<DiskCheckReply>(*disk_check_));
   }
 
   // Returns false if this coordinator's disk is an old copy, and its standby has other WAL.
@@ -458,7 +478,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     elections_.insert(previous_elections_.extract(record.id));
     std::unique_ptr<CandidateClient>& client = elections_[record.id];
     if (!client) client = start_requests(record.voters, {record.id, candidate, disk_progress_});
-    return list_votes(*client);
+    return list_replies<VoteReply>(*client);
   }
 
   bool has_standby_all_commits() override {

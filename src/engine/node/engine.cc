@@ -113,11 +113,14 @@ class NodeEngine final : public Engine {
 
   [[nodiscard]] std::string answer_candidate(std::string_view request) {
     const auto vote_request = deserialize<VoteRequest>(request);
-    const EpochPosition epoch = store_.get_epoch_position();
+    const auto [incarnation, vote_number, epoch] = store_.get_node_state();
     const CommitProgress progress{epoch.position, epoch.commit_position};
-    if (vote_request.election_id == 0) return serialize(has_old_disk(vote_request, progress));
+    if (vote_request.election_id == 0) {
+      return serialize(DiskCheckReply{has_old_disk(vote_request, progress), incarnation,
+                                      epoch.cluster_id, epoch.node_index, vote_number});
+    }
     const Candidate candidate = cast_vote(kVoteFileName, vote_request, progress);
-    return serialize(VoteReply{candidate, store_.get_incarnation()});
+    return serialize(VoteReply{candidate, incarnation});
   }
 
   const NodeIndex node_index_;

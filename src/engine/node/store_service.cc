@@ -170,17 +170,15 @@ std::vector<UndecidedTransaction> StoreService::get_undecided_transactions() con
   return report_undecided(store_.get_participant()).undecided_transactions;
 }
 
-EpochPosition StoreService::get_epoch_position() {
+GetNodeStateReply StoreService::get_node_state() {
   const NodeStore::Lock lock = store_.acquire_lock();
-  return store_.get_node_record().epoch;
+  const Participant& participant = store_.get_participant();
+  return {participant.get_incarnation(), participant.get_vote_number(),
+          store_.get_node_record().epoch};
 }
 
 void StoreService::handle(const Requester& requester, GetNodeState /*request*/) {
-  const NodeStore::Lock lock = store_.acquire_lock();
-  const Participant& participant = store_.get_participant();
-  replies_.send_reply_after_flush(
-      requester, GetNodeStateReply{participant.get_incarnation(), participant.get_vote_number(),
-                                   store_.get_node_record().epoch});
+  replies_.send_reply_after_flush(requester, get_node_state());
 }
 
 void StoreService::handle(const Requester& requester, const ActivateNode& request) {

@@ -40,11 +40,7 @@ class StoreService {
   // See Engine.
   std::chrono::milliseconds run_main_thread_work();
   [[nodiscard]] std::vector<UndecidedTransaction> get_undecided_transactions() const;
-  [[nodiscard]] EpochPosition get_epoch_position();
-  // The incarnation is constant, so this takes no lock.
-  [[nodiscard]] uint64_t get_incarnation() const ABSL_NO_THREAD_SAFETY_ANALYSIS {
-    return store_.get_participant().get_incarnation();
-  }
+  [[nodiscard]] GetNodeStateReply get_node_state();
   // For the main thread. Joins the other threads.
   void stop();
 

@@ -39,7 +39,7 @@ struct CommitProgress {
 };
 
 struct VoteRequest {
-  // 0 casts no vote. The reply is then a bool that tells whether the requester's disk is old.
+  // 0 casts no vote. The reply is then a DiskCheckReply.
   uint64_t election_id = 0;
   Candidate candidate = Candidate::kCoordinator;
   // What the candidate's disk contains. Absent if the candidate has been in sync with its partner
@@ -51,6 +51,15 @@ struct VoteReply {
   // The first candidate that asked this node.
   Candidate candidate = Candidate::kCoordinator;
   uint64_t incarnation = 0;
+};
+
+struct DiskCheckReply {
+  bool is_requester_outdated = false;
+  // The other fields let the requester detect that the node's own disk may have lost a commit.
+  uint64_t incarnation = 0;
+  uint64_t cluster_id = 0;
+  uint64_t node_index = 0;
+  uint64_t vote_number = 0;
 };
 
 // In ascending order, so that the minimum is the joint result of several elections.

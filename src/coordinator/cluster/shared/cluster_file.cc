@@ -153,6 +153,13 @@ void log_all_vote_numbers() {
   log_vote_numbers(node_indexes);
 }
 
+LoggedVotes read_replayed_votes() {
+  const VotePage page = load_vote_page();
+  LoggedVotes votes{page.cluster_id, {page.vote_numbers, page.vote_numbers + page.node_count}};
+  votes.vote_numbers.resize(kMaxNodeCount);
+  return votes;
+}
+
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {
   return node_state.epoch.cluster_id == history.cluster_id &&
          node_state.epoch.timeline > history.timeline;

@@ -47,6 +47,15 @@ void log_vote_numbers(std::span<const NodeIndex> node_indexes);
 
 void log_all_vote_numbers();
 
+struct LoggedVotes {
+  uint64_t cluster_id = 0;
+  // By node index.
+  std::vector<uint64_t> vote_numbers;
+};
+
+// For a standby. Precondition: it has replayed a layout.
+LoggedVotes read_replayed_votes();
+
 // Returns whether the node follows a standby that was promoted in this coordinator's place.
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state);
 
