@@ -13,9 +13,6 @@
   extensions. It reports a misspelled name only after `mpp.peer_timeout`, as 08006.
 - **Remainder:** The independent test of the core found old operators, collations and types of column definition
   lists. Those now wait too, as do `set_config` and a failing `SET` for a setting whose value is looked up in the catalog.
-- **Open:** `SET ROLE` on a stalled standby accepts a role that has been dropped or revoked. Making it wait hung
-  `test_worker_of_a_dump_starts_while_its_leader_blocks_the_replay`: a worker of `pg_dump --role` sets its role before
-  it imports the snapshot.
 - **Rejected:** Exempting only `mppctl` would keep monitors from seeing the stall, and an operator from calling
   `pg_wal_replay_resume`.
 - **Test:** `test_stalled_standby_*` and `test_table_of_a_new_schema_is_not_reported_as_missing` in

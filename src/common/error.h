@@ -23,6 +23,7 @@ inline constexpr std::string_view kBadCopyFileFormat = "22P04";
 inline constexpr std::string_view kInvalidAuthorization = "28000";
 inline constexpr std::string_view kTransactionRollback = "40000";
 inline constexpr std::string_view kSerializationFailure = "40001";
+inline constexpr std::string_view kInsufficientPrivilege = "42501";
 inline constexpr std::string_view kDiskFull = "53100";
 inline constexpr std::string_view kOutOfMemory = "53200";
 inline constexpr std::string_view kProgramLimitExceeded = "54000";

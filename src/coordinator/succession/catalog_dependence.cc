@@ -38,6 +38,7 @@ constexpr std::string_view kCatalogSettings[] = {
     "session_authorization",       "temp_tablespaces"};
 
 struct Sources {
+  const Query* top_query = nullptr;
   bool has_status_function = false;
   bool has_shared_catalog = false;
 };
@@ -112,17 +113,32 @@ bool names_user_object(Node* node) {
   }
 }
 
-// A computed name must pass: a worker of pg_dump uses one while its leader may block the replay.
-bool assigns_catalog_setting(Node* node) {
+// Returns the value that the query's condition requires of `name`, or else `name`. A worker of
+// pg_dump runs "SELECT set_config(name, ...) FROM pg_settings WHERE name = ..." while its leader
+// may block the replay.
+Node* resolve_setting_name(Node* name, const Query& query) {
+  Node* condition = query.jointree == nullptr ? nullptr : query.jointree->quals;
+  if (!IsA(name, Var) || list_length(query.targetList) != 1 || !is_opclause(condition)) return name;
+  Expr* target = linitial_node(TargetEntry, query.targetList)->expr;
+  const bool is_restricted =
+      IsA(target, FuncExpr) && list_member_ptr(castNode(FuncExpr, target)->args, name) &&
+      castNode(OpExpr, condition)->opfuncid == F_TEXTEQ && equal(get_leftop(condition), name);
+  return is_restricted ? get_rightop(condition) : name;
+}
+
+bool may_assign_catalog_setting(Node* node, const Query& query) {
   if (!IsA(node, FuncExpr) || castNode(FuncExpr, node)->funcid != F_SET_CONFIG) return false;
-  auto* name = static_cast<Node*>(linitial(castNode(FuncExpr, node)->args));
-  return IsA(name, Const) && !castNode(Const, name)->constisnull &&
+  Node* name =
+      resolve_setting_name(static_cast<Node*>(linitial(castNode(FuncExpr, node)->args)), query);
+  return !IsA(name, Const) || castNode(Const, name)->constisnull ||
          is_catalog_setting(TextDatumGetCString(castNode(Const, name)->constvalue));
 }
 
 bool find_catalog_use(Node* node, void* context) {
   if (node == nullptr) return false;
-  if (names_user_object(node) || assigns_catalog_setting(node)) return true;
+  if (names_user_object(node) ||
+      may_assign_catalog_setting(node, *static_cast<Sources*>(context)->top_query))
+    return true;
   switch (nodeTag(node)) {
     case T_Query:
       return query_tree_walker_impl(castNode(Query, node), find_catalog_use, context,
@@ -155,7 +171,7 @@ bool find_catalog_use(Node* node, void* context) {
 }  // namespace
 
 bool is_catalog_independent(Query* query) {
-  Sources sources;
+  Sources sources{query};
   return !find_catalog_use(reinterpret_cast<Node*>(query), &sources) &&
          (sources.has_status_function || !sources.has_shared_catalog);
 }

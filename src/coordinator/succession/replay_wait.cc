@@ -3,6 +3,7 @@
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "coordinator/succession/catalog_dependence.h"
+#include "coordinator/succession/deferred_role_check.h"
 #include "coordinator/succession/monitoring_query.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/unused_snapshot.h"
@@ -105,6 +106,7 @@ WaitResult catch_up(WaitLimits limits) {
   snapshot.advance();
   if (result != WaitResult::kCurrent) return result;
   call_postgres(AcceptInvalidationMessages);
+  run_deferred_role_check();
   current_message_time = GetCurrentStatementStartTimestamp();
   is_first_snapshot_final = FirstSnapshotSet;
   return result;
@@ -189,6 +191,22 @@ void require_replay() {
   }
 }
 
+void await_replay_before_assignment(VariableSetStmt* statement) {
+  if (statement->name == nullptr || !is_catalog_setting(statement->name) || is_mppctl_session())
+    return;
+  const char* value = ExtractSetVariableArgs(statement);
+  if (value == nullptr || *value == '\0') return;
+  if (pg_strcasecmp(statement->name, "role") == 0) {
+    if (strcmp(value, "none") == 0) return;
+    if (may_import_snapshot()) {
+      await_replay_before_lookup();
+      if (is_wait_needed()) defer_role_check(value);
+      return;
+    }
+  }
+  call_cpp(require_replay);
+}
+
 }  // namespace
 
 void request_name_lookup_hook() {
@@ -241,7 +259,7 @@ void await_replay_before_utility(PlannedStmt* plan) {
     const char* name = castNode(VariableSetStmt, statement)->name;
     is_first_snapshot_final |=
         name != nullptr && strcmp(name, "TRANSACTION SNAPSHOT") == 0 && !IsSubTransaction();
-    if (name != nullptr && is_catalog_setting(name)) await_replay_before_lookup();
+    await_replay_before_assignment(castNode(VariableSetStmt, statement));
   } else if (PlannedStmtRequiresSnapshot(plan) && !IsA(statement, AlterSystemStmt)) {
     call_cpp(require_replay);
   }
