@@ -1,5 +1,6 @@
 """COPY with ON_NODES covers every node index of the current layout."""
 
+import os
 import tempfile
 from pathlib import Path
 
@@ -66,6 +67,30 @@ def test_export_after_shrink(start_cluster):
         for files in (shared_files, local_files):
             cluster.execute(f"COPY facts TO {files}; TRUNCATE facts; COPY facts FROM {files}")
             assert cluster.execute(TOTALS) == [(ROW_COUNT,) * 3]
+
+
+@pytest.mark.parametrize(
+    "suffix",
+    [
+        "-of-{node_count}",
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="nothing records the file count"
+            ),
+        ),
+    ],
+)
+def test_export_without_stamps_after_shrink(start_cluster, suffix):
+    cluster = start_cluster(2)
+    files = f"'facts.{{node_index}}{suffix}' (ON_NODES)"
+    cluster.execute(f"{CREATE}; {LOAD}; COPY facts TO {files}")
+    # Release 0.2.0 wrote no stamp.
+    [path] = cluster.data_nodes[0].data_directory.glob("facts.*")
+    os.removexattr(path, "user.pg_mpp.export")
+    cluster.resize(1)
+    with pytest.raises((psycopg.errors.UndefinedFile, psycopg.errors.ObjectNotInPrerequisiteState)):
+        cluster.execute(f"COPY facts FROM {files}")
 
 
 def test_export_beside_drained_node(tmp_path):
