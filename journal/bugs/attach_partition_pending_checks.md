@@ -17,5 +17,6 @@
 - **Open:** attach_partition_beside_locking_cursor: a cursor with `FOR UPDATE` or `FOR SHARE`, or a running statement that
   changes rows, still gets 55006. It would have to lock the copies of rows that it has yet to read.
   Locking in the old storage would return rows that the transaction has changed since, and `WHERE CURRENT OF` would
-  still fail, only later.
+  still fail, only later. Reading the cursor to its end first has the same two faults, and would lock rows of its
+  other tables that are never fetched. Mapping every old locator to its copy needs session memory for each row of the table.
 - **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.
