@@ -293,6 +293,53 @@ def test_chain_whose_function_reads_the_table(oracle):
     oracle.assert_same_result("UPDATE t SET id = read_value(id - 1) RETURNING *")
 
 
+DESCENDING_ROWS = """
+    INSERT INTO t SELECT n, n % 2, n FROM generate_series(300, 1, -1) n;
+    CREATE TABLE invoices USING heap AS SELECT id, note FROM t;
+    ALTER TABLE invoices ADD FOREIGN KEY (id) REFERENCES t ON UPDATE CASCADE;
+    SET enable_mergejoin = off; SET enable_nestloop = off"""
+USES_KEY_ORDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the rows are sorted by their old keys"
+)
+SELF_MERGE = "MERGE INTO t USING t s ON s.note = t.note WHEN MATCHED"
+
+
+@pytest.mark.parametrize("table", [PLAIN, REPLICATED], ids=["hash", "copy"])
+@pytest.mark.parametrize(
+    "action",
+    [
+        "THEN UPDATE SET id = (SELECT s.id + 1)",
+        "THEN UPDATE SET (id, part) = (SELECT i.id + 1, 7 FROM invoices i WHERE i.note = s.note)",
+        "THEN UPDATE SET id = s.id + 1, part = (SELECT count(*) FROM t u WHERE u.id < s.id)",
+        "AND s.id IN (SELECT id FROM t WHERE id > 9) THEN UPDATE SET id = s.id + 1",
+        pytest.param("THEN UPDATE SET id = copy_value(s.id + 1)", marks=USES_KEY_ORDER),
+    ],
+    ids=["key", "row", "other_column", "condition", "volatile"],
+)
+def test_descending_chain_of_a_merge(oracle, table, action):
+    oracle.execute(f"{table}; {DESCENDING_ROWS}; {COPY_FUNCTIONS}")
+    oracle.assert_same_result(f"{SELF_MERGE} {action} RETURNING t.*")
+    oracle.assert_same_result("TABLE invoices")
+
+
+@USES_KEY_ORDER
+def test_descending_chain_in_a_heap_partition(oracle):
+    oracle.execute(f"""{PLAIN} PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100) USING heap;
+        CREATE TABLE high PARTITION OF t DEFAULT;
+        INSERT INTO t VALUES (2), (1)""")
+    oracle.assert_same_result("UPDATE t SET id = id + 1")
+
+
+@pytest.mark.parametrize("value", ["random()", "nextval('numbers')"])
+def test_volatile_subquery_of_a_merge_runs_once_for_each_row(oracle, value):
+    oracle.execute(f"{PLAIN}; {DESCENDING_ROWS}; CREATE SEQUENCE numbers; SELECT setseed(0.5)")
+    oracle.assert_same_result(
+        f"{SELF_MERGE} THEN UPDATE SET id = -s.id, part = (SELECT s.id + {value})"
+    )
+    oracle.assert_same_result(f"SELECT {value}")
+
+
 KEEPS_LOCK_ORDER = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the rows are changed in the lock order"
 )

@@ -1,23 +1,18 @@
 #include "coordinator/access/merge_prediction.h"
 
-#include "coordinator/query/side_effects.h"
+#include "coordinator/access/plan_effects.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
 #include "executor/executor.h"
 #include "optimizer/clauses.h"
-#include "optimizer/optimizer.h"
 }
 
 namespace mpp {
 namespace {
 
-bool is_repeatable(void* expression) {
-  auto* node = static_cast<Node*>(expression);
-  return node == nullptr || (call_postgres([&] {
-                               return !contain_volatile_functions(node) && !contain_subplans(node);
-                             }) &&
-                             find_strongest_effect(node) == Effect::kNone);
+bool has_subplan(void* expression) {
+  return call_postgres([&] { return contain_subplans(static_cast<Node*>(expression)); });
 }
 
 }  // namespace
@@ -27,13 +22,15 @@ MergePredictor::MergePredictor(ModifyTableState* node, ResultRelInfo* table)
   const auto add_condition = [this](const ExprState* condition) {
     if (condition == nullptr) return;
     has_conditions_ = true;
-    are_conditions_repeatable_ &= is_repeatable(condition->expr);
+    are_conditions_repeatable_ &= is_expression_repeatable(condition->expr);
+    has_condition_subplan_ |= has_subplan(condition->expr);
   };
   add_condition(table->ri_MergeJoinCondition);
   for (const MergeMatchKind kind : {MERGE_WHEN_MATCHED, MERGE_WHEN_NOT_MATCHED_BY_SOURCE}) {
     foreach_ptr(MergeActionState, action, table->ri_MergeActions[kind]) {
       add_condition(action->mas_whenqual);
-      are_assignments_repeatable_ &= is_repeatable(action->mas_action->targetList);
+      are_assignments_repeatable_ &= is_expression_repeatable(action->mas_action->targetList);
+      has_assignment_subplan_ |= has_subplan(action->mas_action->targetList);
     }
   }
 }
@@ -54,7 +51,7 @@ MergeActionState* MergePredictor::find_action(TupleTableSlot* source_row) const 
 
 std::optional<CmdType> MergePredictor::predict_action(
     TupleTableSlot* source_row, absl::FunctionRef<void(TupleTableSlot*)> load_target_row) const {
-  if (!are_conditions_repeatable_) return std::nullopt;
+  if (!are_conditions_repeatable_ || has_condition_subplan_) return std::nullopt;
   if (has_conditions_) load_target_row(table_->ri_oldTupleSlot);
   const MergeActionState* action = call_postgres([&] { return find_action(source_row); });
   return action != nullptr ? action->mas_action->commandType : CMD_NOTHING;

@@ -26,8 +26,12 @@ class MergePredictor {
   [[nodiscard]] bool can_predict_versions() const {
     return are_conditions_repeatable_ && are_assignments_repeatable_;
   }
+  [[nodiscard]] bool has_subplans() const {
+    return has_condition_subplan_ || has_assignment_subplan_;
+  }
   // Returns the row's new version, its old one if it is deleted, and null if it stays unchanged or
   // an expression must not be evaluated twice. The result is valid until the next call.
+  // Precondition: if has_subplans(), then are_subplans_repeatable().
   TupleTableSlot* predict_version(TupleTableSlot* source_row,
                                   absl::FunctionRef<void(TupleTableSlot*)> load_target_row) const;
 
@@ -38,6 +42,9 @@ class MergePredictor {
   ExprContext* context_;
   ResultRelInfo* table_;
   bool has_conditions_ = false;
+  bool has_condition_subplan_ = false;
+  bool has_assignment_subplan_ = false;
+  // Both disregard subplans.
   bool are_conditions_repeatable_ = true;
   bool are_assignments_repeatable_ = true;
 };

@@ -11,15 +11,26 @@
 
 extern "C" {
 #include "executor/executor.h"
+#include "optimizer/optimizer.h"
 }
 
 namespace mpp {
 namespace {
 
-Effect find_expression_effect(std::initializer_list<void*> expressions) {
+using EffectFinder = Effect (*)(void* tree);
+
+// Counts a random value or the time as Effect::kAny, because a second evaluation would differ.
+Effect find_repetition_effect(void* tree) {
+  return call_postgres([&] { return contain_volatile_functions(as<Node>(tree)); })
+             ? Effect::kAny
+             : find_strongest_effect(tree);
+}
+
+Effect find_expression_effect(std::initializer_list<void*> expressions,
+                              EffectFinder find_effect = find_strongest_effect) {
   Effect effect = Effect::kNone;
   for (void* expression : expressions) {
-    if (expression != nullptr) effect = std::max(effect, find_strongest_effect(expression));
+    if (expression != nullptr) effect = std::max(effect, find_effect(expression));
   }
   return effect;
 }
@@ -43,16 +54,17 @@ Effect find_modification_effect(ModifyTableState* node) {
              : std::max(effect, find_table_effect(root, *node));
 }
 
-Effect find_custom_scan_effect(const CustomScan& scan) {
-  if (scan.methods == &kTableScanMethods) return find_expression_effect({scan.custom_exprs});
+Effect find_custom_scan_effect(const CustomScan& scan, EffectFinder find_effect) {
+  if (scan.methods == &kTableScanMethods)
+    return find_expression_effect({scan.custom_exprs}, find_effect);
   return scan.methods == &kQueryScanMethods
-             ? find_strongest_effect(get_field<Query>(scan.custom_private, kQueryField))
+             ? find_effect(get_field<Query>(scan.custom_private, kQueryField))
              : Effect::kAny;
 }
 
 // Excludes the target list and the filter. The planner puts no volatile function into an index
 // condition, a hash or merge key, or a parameter of Memoize.
-Effect find_node_effect(PlanState* node) {
+Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_strongest_effect) {
   Plan* plan = node->plan;
   switch (nodeTag(plan)) {
     case T_Agg:
@@ -86,44 +98,47 @@ Effect find_node_effect(PlanState* node) {
     case T_HashJoin:
     case T_MergeJoin:
     case T_NestLoop:
-      return find_expression_effect({as<Join>(plan)->joinqual});
+      return find_expression_effect({as<Join>(plan)->joinqual}, find_effect);
     case T_CustomScan:
-      return find_custom_scan_effect(*as<CustomScan>(plan));
+      return find_custom_scan_effect(*as<CustomScan>(plan), find_effect);
     case T_ForeignScan:
       // Only a trigger or a function could change the foreign table meanwhile.
       return std::max(Effect::kSequence,
                       find_expression_effect({as<ForeignScan>(plan)->fdw_exprs}));
     case T_FunctionScan:
-      return find_expression_effect({as<FunctionScan>(plan)->functions});
+      return find_expression_effect({as<FunctionScan>(plan)->functions}, find_effect);
     case T_Limit:
-      return find_expression_effect({as<Limit>(plan)->limitOffset, as<Limit>(plan)->limitCount});
+      return find_expression_effect({as<Limit>(plan)->limitOffset, as<Limit>(plan)->limitCount},
+                                    find_effect);
     case T_ModifyTable:
       return find_modification_effect(as<ModifyTableState>(node));
     case T_Result:
-      return find_expression_effect({as<Result>(plan)->resconstantqual});
+      return find_expression_effect({as<Result>(plan)->resconstantqual}, find_effect);
     case T_SampleScan:
-      return find_expression_effect({as<SampleScan>(plan)->tablesample});
+      return find_expression_effect({as<SampleScan>(plan)->tablesample}, find_effect);
     case T_TableFuncScan:
-      return find_expression_effect({as<TableFuncScan>(plan)->tablefunc});
+      return find_expression_effect({as<TableFuncScan>(plan)->tablefunc}, find_effect);
     case T_ValuesScan:
-      return find_expression_effect({as<ValuesScan>(plan)->values_lists});
+      return find_expression_effect({as<ValuesScan>(plan)->values_lists}, find_effect);
     case T_WindowAgg:
       return find_expression_effect(
-          {as<WindowAgg>(plan)->startOffset, as<WindowAgg>(plan)->endOffset});
+          {as<WindowAgg>(plan)->startOffset, as<WindowAgg>(plan)->endOffset}, find_effect);
     default:
       return Effect::kAny;
   }
 }
 
 // Returns the effect of the trees below `roots`, without that below `excluded`.
-Effect find_tree_effect(std::vector<PlanState*> roots, const PlanState* excluded) {
+Effect find_tree_effect(std::vector<PlanState*> roots, const PlanState* excluded,
+                        EffectFinder find_effect = find_strongest_effect) {
   Effect effect = Effect::kNone;
   while (!roots.empty() && effect != Effect::kAny) {
     PlanState* node = roots.back();
     roots.pop_back();
     if (node == nullptr || node == excluded) continue;
-    effect = std::max({effect, find_node_effect(node),
-                       find_expression_effect({node->plan->targetlist, node->plan->qual})});
+    effect =
+        std::max({effect, find_node_effect(node, find_effect),
+                  find_expression_effect({node->plan->targetlist, node->plan->qual}, find_effect)});
     std::ranges::copy(list_children(node), std::back_inserter(roots));
   }
   return effect;
@@ -174,6 +189,23 @@ Effect find_filter_effect(PlanState* node) {
   }
   return std::max(find_expression_effect({node->plan->qual}),
                   find_tree_effect(std::move(inputs), nullptr));
+}
+
+bool is_expression_repeatable(void* expression) {
+  return find_expression_effect({expression}, find_repetition_effect) == Effect::kNone;
+}
+
+bool are_subplans_repeatable(ModifyTableState* node) {
+  const EState& executor = *node->ps.state;
+  if (executor.es_plannedstmt->hasModifyingCTE) return false;
+  // A locking subquery skips the rows that the statement has changed.
+  foreach_node(PlanRowMark, mark, executor.es_plannedstmt->rowMarks) {
+    if (mark->strength != LCS_NONE) return false;
+  }
+  std::vector<PlanState*> subplans;
+  foreach_ptr(PlanState, subplan, executor.es_subplanstates) subplans.push_back(subplan);
+  return find_modification_effect(node) != Effect::kAny &&
+         find_tree_effect(std::move(subplans), nullptr, find_repetition_effect) == Effect::kNone;
 }
 
 Effect find_consumer_effect(PlanState* node, PlanState* root) {

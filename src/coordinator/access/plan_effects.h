@@ -28,6 +28,14 @@ Effect find_source_effect(PlanState* node);
 // Returns the effect of the filter of `node`, with only the subplans that the filter runs.
 Effect find_filter_effect(PlanState* node);
 
+// Returns whether `expression`, which may be null, has no effect and no volatile function outside
+// its subplans.
+bool is_expression_repeatable(void* expression);
+
+// Returns whether each subplan of the statement can also run before `node` changes its first row,
+// with the same result and no effect.
+bool are_subplans_repeatable(ModifyTableState* node);
+
 // Returns the effect of all that runs between two input rows of `node`, apart from subplans.
 // `root` is the root of the statement's plan.
 Effect find_consumer_effect(PlanState* node, PlanState* root);

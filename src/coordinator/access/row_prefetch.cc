@@ -352,16 +352,19 @@ bool has_only_constants(const List* targets) {
 std::unique_ptr<UpdateOrder> make_update_order(ModifyTableState* node, const LockPlan& plan) {
   if (node->operation == CMD_DELETE || !plan.locks_ahead) return nullptr;
   auto order = std::make_unique<UpdateOrder>();
+  bool has_subplans = false;
   for (int index = 0; index < node->mt_nrels; ++index) {
     ResultRelInfo* table = &node->resultRelInfo[index];
     const auto target = plan.targets.find(table->ri_RelationDesc->rd_id);
     if (target == plan.targets.end()) continue;
     if (plan.is_merge && !target->second.predictor->can_predict_versions()) return nullptr;
+    has_subplans |= plan.is_merge && target->second.predictor->has_subplans();
     order->add_table(
         table->ri_RelationDesc,
         call_postgres([&] { return ExecGetUpdatedCols(table, node->ps.state); }),
         plan.is_merge ? NIL : static_cast<List*>(list_nth(node->mt_updateColnosLists, index)));
   }
+  if (has_subplans && !are_subplans_repeatable(node)) return nullptr;
   return order;
 }
 
