@@ -116,6 +116,29 @@ def test_nodes_with_too_little_memory_are_refused(directory, port):
     assert "no cluster" in get_error("status", "--dir", directory / "c")
 
 
+def test_too_low_limit_of_open_files_is_refused(directory, port):
+    cluster = directory / "c"
+
+    def start_with_limit(limit):
+        shell = ["sh", "-c", f'ulimit -n {limit} && exec "$@"', "sh"]
+        command = [
+            BIN_DIRECTORY / "mppctl",
+            "start",
+            "--dir",
+            cluster,
+            "--nodes=1",
+            f"--port={port}",
+        ]
+        return subprocess.run([*shell, *command], capture_output=True, text=True)
+
+    assert "is 128, but the servers need 137" in start_with_limit(128).stderr
+    assert not (cluster / "coordinator").exists()
+    assert start_with_limit(137).returncode == 0
+    with connect(cluster, port) as connection:
+        connection.execute("CREATE TABLE t AS SELECT generate_series(1, 100) AS n")
+        assert connection.execute("SELECT sum(n) FROM t").fetchone() == (5050,)
+
+
 def test_malformed_node_list_is_reported(directory, port):
     cluster = directory / "c"
     run_mppctl("start", "--dir", cluster, "--nodes", 1, "--port", port)

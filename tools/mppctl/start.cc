@@ -147,6 +147,19 @@ std::optional<Account> resolve_account(const std::vector<Server>& servers,
   return account;
 }
 
+// Servers inherit the limit. The dispatcher has a socket per session.
+void require_file_limit(const ClusterConfig& config) {
+  constexpr size_t kMinSessionCount = 8;
+  const size_t minimum =
+      mpp::get_reserved_file_count(config.get_data_node_count()) + kMinSessionCount;
+  if (const size_t limit = mpp::raise_file_limit(); limit < minimum) {
+    throw_error(
+        "the hard limit of open files (ulimit -Hn) is {}, but the servers need {} for {} sessions, "
+        "and one more for each further session",
+        limit, minimum, kMinSessionCount);
+  }
+}
+
 // Lets the server parse the settings. It runs as a coordinator, which defines every mpp setting but
 // only warns about an unknown or invalid one. Without an address it then exits, before recovery.
 void validate_settings(const Server& server, Settings settings, const LaunchContext& context) {
@@ -201,9 +214,7 @@ void mark_edited_nodes(const ClusterConfig& stored, const ClusterConfig& config,
 
 LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
                                   const Options& options, const FileDescriptor& lock) {
-  // Servers inherit the limit. The dispatcher has a socket per session, an engine a file per
-  // segment.
-  mpp::raise_file_limit();
+  require_file_limit(config);
   const std::optional<Account> account =
       resolve_account(select_servers(config, directory, {}), options.user_name);
   return {prepare_runtime(account, directory), account,

@@ -1,10 +1,10 @@
 #include "coordinator/cluster/dispatcher/dispatcher.h"
 
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
+#include "common/file_limit.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/dispatcher/resolver.h"
 #include "coordinator/cluster/dispatcher/shard_control.h"
@@ -44,16 +44,11 @@ NodeSupervisor* supervisor;
 
 // PostgreSQL does not count our sockets, and cannot open a WAL file if they use up the limit.
 size_t raise_open_file_limit_and_get_max_session_count() {
-  constexpr size_t kSpareFileCount = 64;
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) getrlimit(RLIMIT_NOFILE, &limit);
+  const size_t limit = raise_file_limit();
   // The dispatcher opens only WAL, pg_xact and one relation.
   max_safe_fds = std::min<int>(max_safe_fds, kSpareFileCount);
-  const size_t reserved_count = 2 * kSpareFileCount + get_data_nodes().size();
-  return std::min<size_t>(limit.rlim_cur - std::min<size_t>(limit.rlim_cur, reserved_count),
-                          2 * MaxBackends);
+  const size_t reserved_count = get_reserved_file_count(get_data_nodes().size());
+  return std::min<size_t>(limit - std::min(limit, reserved_count), 2 * MaxBackends);
 }
 
 void stop_supervisor(int /*exit_code*/, Datum /*argument*/) {
