@@ -272,16 +272,29 @@ def test_file_of_a_base_with_the_content_of_another_is_not_reused(upgraded):
 
 
 @pytest.mark.previous_release
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only DDL converts that table")
-def test_upgrade_makes_a_referenced_table_logged(upgraded):
-    start_previous_release(upgraded, release="0.2.0")
-    upgraded.execute("""
-        CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY) USING heap;
-        CREATE UNLOGGED TABLE child (id int REFERENCES lookup)""")
-    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("method", ["heap", "mpp"])
+def test_upgrade_makes_a_referenced_table_logged(upgraded, release, method):
+    start_previous_release(upgraded, release=release)
+    upgraded.execute(f"""
+        CREATE UNLOGGED TABLE kinds (id int PRIMARY KEY) USING {method};
+        CREATE UNLOGGED TABLE regions (id int PRIMARY KEY REFERENCES kinds) USING heap;
+        CREATE UNLOGGED TABLE lookup (id serial PRIMARY KEY REFERENCES regions) USING heap;
+        CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY REFERENCES scratch) USING heap;
+        CREATE UNLOGGED TABLE child (id int REFERENCES lookup);
+        CREATE ROLE analyst; ALTER TABLE lookup OWNER TO analyst;
+        INSERT INTO kinds VALUES (1); INSERT INTO regions VALUES (1);
+        INSERT INTO lookup DEFAULT VALUES; INSERT INTO child VALUES (1)""")
+    run_previous_mppctl(upgraded, "stop", release=release)
     upgraded.start()
-    query = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
-    assert upgraded.fetch_value(query) == "p"
+    query = "SELECT relpersistence FROM pg_class WHERE relname = '{}'"
+    assert upgraded.fetch_value(query.format("lookup")) == "p"
+    assert upgraded.fetch_value(query.format("scratch")) == "u"
+    upgraded.stop(is_immediate=True)
+    upgraded.start()
+    query = "SELECT * FROM child NATURAL JOIN lookup NATURAL JOIN regions NATURAL JOIN kinds"
+    assert upgraded.execute(query) == [(1,)]
+    assert upgraded.fetch_value("SELECT nextval('lookup_id_seq')") > 1
 
 
 @pytest.mark.previous_release

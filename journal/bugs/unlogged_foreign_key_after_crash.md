@@ -14,7 +14,9 @@
   cursor or pending triggers, because PostgreSQL checks the persistence at once. The referencing table, which
   `ALTER TABLE` requires to be unused, is now unlogged during that statement, and the referenced one becomes
   logged at the commit. This costs two more copies of the referencing table.
-- **Open:** unlogged_key_of_release_2: the upgrade leaves a key that an earlier release has stored, so the operator
-  must run `SET LOGGED` on its referenced table. No conversion in the upgrade was tried; it would copy tables of any size
-  into the WAL. The expected failure is `test_upgrade_makes_a_referenced_table_logged` in `tests/test_upgrade.py`.
+- **Remainder:** unlogged_key_of_release_2: the upgrade left a key that an earlier release had stored. The update
+  script now runs the same conversion for each such key, which costs a copy of the referenced tables and their WAL.
+  That alone failed the upgrade from 0.1.0 if the heap table references a distributed one in turn, whose conversion
+  needs the data nodes. `mppctl` therefore converts such a database once they are usable.
+  `test_upgrade_makes_a_referenced_table_logged` in `tests/test_upgrade.py` shows it.
 - **Test:** `tests/test_hidden_rewrites.py`.

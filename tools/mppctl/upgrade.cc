@@ -78,6 +78,24 @@ constexpr char kSequenceRepairStatement[] = R"(
     END LOOP;
   END $$)";
 
+// Converts the tables that the update script has skipped. Fails while a distributed one among them
+// cannot be read.
+constexpr char kForeignKeyRepairStatement[] = R"(
+  DO $$
+  DECLARE
+    constraint_oid oid;
+    is_pending boolean;
+  BEGIN
+    FOR constraint_oid IN
+      SELECT pg_constraint.oid FROM pg_constraint JOIN pg_class ON pg_class.oid = confrelid
+      WHERE contype = 'f' AND relpersistence = 'u' AND current_setting('mpp.role') = 'coordinator'
+    LOOP
+      SELECT is_upgrade_pending INTO STRICT is_pending FROM mpp.balance;
+      EXIT WHEN is_pending;
+      PERFORM mpp.make_referenced_table_logged(constraint_oid);
+    END LOOP;
+  END $$)";
+
 // Repeats the statement while the nodes or the standby may still be connecting.
 void execute_until_deadline(Connection& connection, const char* statement,
                             Clock::time_point deadline) {
@@ -93,6 +111,11 @@ void execute_until_deadline(Connection& connection, const char* statement,
   while (!try_execute()) std::this_thread::sleep_for(kPollInterval);
 }
 
+void repair_unlogged_tables(Connection& connection, Clock::time_point deadline) {
+  for (const char* statement : {kForeignKeyRepairStatement, kSequenceRepairStatement})
+    execute_until_deadline(connection, statement, deadline);
+}
+
 // Does not wait for a standby. One that lacks the update runs it at its first start as coordinator.
 void update_extension(Connection& connection, Clock::time_point deadline) {
   const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
@@ -105,7 +128,7 @@ void update_extension(Connection& connection, Clock::time_point deadline) {
       "FROM pg_prepared_xacts WHERE database = current_database()");
   try {
     connection.execute_statement(statement.c_str());
-    execute_until_deadline(connection, kSequenceRepairStatement, deadline);
+    repair_unlogged_tables(connection, deadline);
   } catch (const std::runtime_error& error) {
     throw_error("could not update the extension {}: {}", context, error.what());
   }
@@ -223,9 +246,8 @@ void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator
   });
   connect_to_node(config, coordinator)
       .fetch_bytes("SELECT mpp.upgrade_storages(decode($1, 'hex'))", {descriptions});
-  visit_databases(config, coordinator, false, [&](Connection& connection) {
-    execute_until_deadline(connection, kSequenceRepairStatement, deadline);
-  });
+  visit_databases(config, coordinator, false,
+                  [&](Connection& connection) { repair_unlogged_tables(connection, deadline); });
 }
 
 void remove_directory(const fs::path& path) {

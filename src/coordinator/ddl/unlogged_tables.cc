@@ -1,5 +1,6 @@
 #include "coordinator/ddl/unlogged_tables.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -192,7 +193,8 @@ bool try_make_table_logged(Oid table_oid, Oid role_oid) {
     });
     make_sequences_logged(member_oid);
   }
-  if (!table_oids.empty()) check_publications();
+  if (std::ranges::any_of(table_oids, [](Oid oid) { return may_be_distributed(oid, false); }))
+    check_publications();
   return true;
 }
 
@@ -264,3 +266,12 @@ std::vector<Oid> list_foreign_key_constraints(Relation table) {
 }
 
 }  // namespace mpp
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(mpp_make_referenced_table_logged);
+Datum mpp_make_referenced_table_logged(PG_FUNCTION_ARGS) {
+  mpp::call_cpp([&] { mpp::make_referenced_table_logged(PG_GETARG_OID(0)); });
+  PG_RETURN_VOID();
+}
+}

@@ -44,6 +44,11 @@ AS 'MODULE_PATHNAME', 'mpp_retry_shard_jobs' LANGUAGE C;
 CREATE FUNCTION mpp.set_data_nodes(data_nodes text, drained_names text) RETURNS void
 AS 'MODULE_PATHNAME', 'mpp_set_data_nodes' LANGUAGE C STRICT;
 
+-- Converts the unlogged heap table that a foreign key of an earlier release references.
+CREATE FUNCTION mpp.make_referenced_table_logged(constraint_oid oid) RETURNS void
+AS 'MODULE_PATHNAME', 'mpp_make_referenced_table_logged' LANGUAGE C STRICT;
+REVOKE EXECUTE ON FUNCTION mpp.make_referenced_table_logged FROM PUBLIC;
+
 CREATE FUNCTION mpp.describe_storage(regclass) RETURNS bytea
 AS 'MODULE_PATHNAME', 'mpp_describe_storage' LANGUAGE C STRICT;
 

@@ -28,3 +28,16 @@ BEGIN
         EXECUTE format('SELECT setval(tableoid, last_value, is_called) FROM %s', sequence_name);
     END LOOP;
 END $$;
+
+-- So must the heap tables that a distributed table references. The data nodes may not be usable yet,
+-- so a conversion that may reach another distributed table is left to mppctl.
+CREATE FUNCTION mpp.make_referenced_table_logged(constraint_oid oid) RETURNS void
+AS 'MODULE_PATHNAME', 'mpp_make_referenced_table_logged' LANGUAGE C STRICT;
+REVOKE EXECUTE ON FUNCTION mpp.make_referenced_table_logged FROM PUBLIC;
+WITH keys AS (
+    SELECT pg_constraint.oid, source.relam AS source_method, target.relam AS target_method
+    FROM pg_constraint JOIN pg_class source ON source.oid = conrelid JOIN pg_class target ON target.oid = confrelid
+    WHERE contype = 'f' AND target.relpersistence = 'u')
+SELECT mpp.make_referenced_table_logged(oid) FROM keys
+WHERE NOT EXISTS (SELECT FROM keys JOIN pg_am ON pg_am.oid = target_method
+                  WHERE amname = 'mpp' AND source_method <> target_method);
