@@ -262,6 +262,7 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
         CREATE ROLE dropped; CREATE SCHEMA dropped;
         CREATE OPERATOR dropped.= (function = int4eq, leftarg = int, rightarg = int);
         CREATE COLLATION dropped.bytes (locale = 'C');
+        CREATE CAST (int AS date) WITHOUT FUNCTION; CREATE CAST (int2 AS bool) WITH INOUT;
         CREATE TYPE dropped.pair AS (a int)""")
     statements = [
         "SELECT 1 OPERATOR(dropped.=) 1",
@@ -270,6 +271,11 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
         "SELECT FROM json_to_record('{}') AS (x dropped.pair)",
         "SELECT json_query('{}', '$' RETURNING dropped.pair)",
         "SELECT ARRAY[]::dropped.pair[]",
+        "SELECT 5::date",
+        "SELECT 1::int2::bool",
+        "SELECT to_tsvector('dogs')",
+        "SELECT plainto_tsquery('dogs')",
+        "SELECT 'dogs' @@ 'dog'::text",
         "SELECT set_config('ROLE', 'dropped', false)",
         "SELECT set_config(lower('ROLE'), 'dropped', false)",
         "SELECT set_config(name, 'dropped', false) FROM lower('ROLE') name WHERE name = 'role'",
@@ -289,6 +295,7 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
 
     with hosts.standby.pause("startup"):
         hosts.execute("DROP SCHEMA dropped CASCADE; DROP ROLE dropped")
+        hosts.execute("DROP CAST (int AS date); DROP CAST (int2 AS bool)")
         hosts.execute("CREATE TEXT SEARCH CONFIGURATION newer_words (copy = english)")
         runs = {statement: run_in_background(get_sqlstate, statement) for statement in statements}
         sqlstates = {statement: run.result() for statement, run in runs.items()}

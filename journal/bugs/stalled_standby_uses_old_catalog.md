@@ -13,6 +13,7 @@
   extensions. It reports a misspelled name only after `mpp.peer_timeout`, as 08006.
 - **Remainder:** The independent test of the core found old operators, collations and types of column definition
   lists. Those now wait too, as do `set_config` and a failing `SET` for a setting whose value is looked up in the catalog.
+  The test of the operator's tools added a user's casts between built-in types, and text search with the default configuration.
 - **Rejected:** Exempting only `mppctl` would keep monitors from seeing the stall, and an operator from calling
   `pg_wal_replay_resume`.
 - **Test:** `test_stalled_standby_*` and `test_table_of_a_new_schema_is_not_reported_as_missing` in

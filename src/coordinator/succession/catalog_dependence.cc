@@ -9,6 +9,7 @@
 extern "C" {
 #include "access/transam.h"
 #include "catalog/catalog.h"
+#include "catalog/pg_cast_d.h"
 #include "catalog/pg_proc_d.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/nodeFuncs.h"
@@ -16,6 +17,7 @@ extern "C" {
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -29,9 +31,9 @@ constexpr std::string_view kStatusFunctionPrefixes[] = {
     "pg_backend_pid", "pg_client_encoding",       "pg_conf",      "pg_get_replication_slots",
     "pg_lock_status", "pg_postmaster_start_time", "pg_prepared_", "pg_show_",
     "pg_stat_"};
-// The other stable ones with these prefixes take names, or describe the snapshot.
-constexpr std::string_view kCatalogFunctionPrefixes[] = {"current_schema",      "has_",   "pg_",
-                                                         "row_security_active", "to_reg", "txid_"};
+// The other stable ones with these prefixes take names, describe the snapshot, or search text.
+constexpr std::string_view kCatalogFunctionPrefixes[] = {
+    "current_schema", "has_", "pg_", "row_security_active", "to_reg", "ts_", "txid_"};
 
 constexpr std::string_view kCatalogSettings[] = {
     "default_table_access_method", "default_tablespace", "default_text_search_config", "role",
@@ -75,6 +77,7 @@ bool may_read_catalog(Oid function_oid, void* context) {
   int argument_count = 0;
   const Oid result_type = get_func_signature(function_oid, &argument_types, &argument_count);
   return has_prefix(name, kCatalogFunctionPrefixes) || is_catalog_type(result_type) ||
+         result_type == TSVECTOROID || result_type == TSQUERYOID ||
          std::ranges::any_of(std::span(argument_types, argument_count), [](Oid type_oid) {
            return type_oid == OIDOID || is_catalog_type(type_oid);
          });
@@ -87,7 +90,13 @@ bool has_user_object(const List* oids) {
   return false;
 }
 
-// Returns whether the node itself names a user's operator, collation or column type.
+bool is_user_cast(const Node* cast, const void* argument) {
+  return GetSysCacheOid2(CASTSOURCETARGET, Anum_pg_cast_oid,
+                         ObjectIdGetDatum(exprType(static_cast<const Node*>(argument))),
+                         ObjectIdGetDatum(exprType(cast))) >= FirstNormalObjectId;
+}
+
+// Returns whether the node itself names a user's operator, cast, collation or column type.
 bool names_user_object(Node* node) {
   switch (nodeTag(node)) {
     case T_DistinctExpr:
@@ -101,6 +110,15 @@ bool names_user_object(Node* node) {
     case T_SortGroupClause:
       return std::max(castNode(SortGroupClause, node)->eqop,
                       castNode(SortGroupClause, node)->sortop) >= FirstNormalObjectId;
+    case T_RelabelType:
+      return is_user_cast(node, castNode(RelabelType, node)->arg);
+    case T_CoerceViaIO:
+      return is_user_cast(node, castNode(CoerceViaIO, node)->arg);
+    case T_FuncExpr: {
+      const FuncExpr& call = *castNode(FuncExpr, node);
+      return (call.funcformat == COERCE_EXPLICIT_CAST || call.funcformat == COERCE_IMPLICIT_CAST) &&
+             call.args != NIL && is_user_cast(node, linitial(call.args));
+    }
     case T_CollateExpr:
       return castNode(CollateExpr, node)->collOid >= FirstNormalObjectId;
     case T_RangeTblFunction:
