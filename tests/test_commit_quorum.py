@@ -1,6 +1,5 @@
 """A commit is acknowledged only if every start of the coordinator meets a node that knows it."""
 
-import re
 import shutil
 import time
 

@@ -1,10 +1,14 @@
 """A coordinator that answers its standby, but cannot serve, is replaced."""
 
+import signal
+
+import psycopg
 import pytest
 
 from harness import wait_until
 from harness.accounts import create_accounts
 from harness.manual_hosts import ManualHosts
+from harness.node import send_signal
 
 
 @pytest.mark.parametrize("worker_name", ["pg_mpp dispatcher", "pg_mpp succession", "postmaster"])
@@ -20,3 +24,18 @@ def test_coordinator_with_a_paused_worker_is_replaced(tmp_path, worker_name):
             hosts.coordinator, hosts.standby = hosts.standby, old
             assert hosts.fetch_balance() == 1
         wait_until(lambda: not old.get_pid())
+
+
+def test_coordinator_in_an_endless_smart_shutdown_is_replaced(tmp_path):
+    with ManualHosts(tmp_path / "hosts", 3, {"mpp.peer_timeout": "2s"}) as hosts:
+        hosts.start()
+        hosts.set_setting("mpp.promotion_delay", "3s")
+        postmaster_pid = hosts.coordinator.get_pid()
+        assert postmaster_pid
+        with hosts.connect():
+            send_signal([postmaster_pid], signal.SIGTERM)
+            wait_until(
+                lambda: hosts.execute("CREATE SCHEMA IF NOT EXISTS later", hosts.standby) == [],
+                ignored_errors=(psycopg.Error,),
+            )
+            wait_until(lambda: not hosts.coordinator.get_pid())

@@ -48,6 +48,7 @@ extern "C" {
 #include "storage/ipc.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
+#include "utils/pidfile.h"
 }
 
 namespace mpp {
@@ -55,6 +56,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{50};
 constexpr std::chrono::milliseconds kVoteTimeout{1500};
+// The sessions of a smart shutdown have this multiple of mpp.peer_timeout to end.
+constexpr int kShutdownTimeoutFactor = 6;
 // The constant value of synchronous_standby_names. It is longer than any application_name, so only
 // the stream that the worker selects confirms commits.
 constexpr char kStandbyNames[] =
@@ -169,6 +172,14 @@ bool is_postmaster_paused() {
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", PostmasterPid)), line);
   const std::string_view fields = std::string_view(line).substr(line.rfind(')') + 1);
   return fields.starts_with(" T") || fields.starts_with(" t");
+}
+
+bool is_postmaster_stopping() {
+  std::ifstream file("postmaster.pid");
+  std::string line;
+  for (int line_count = 0; line_count < LOCK_FILE_LINE_PM_STATUS; ++line_count)
+    std::getline(file, line);
+  return line == PM_STATUS_STOPPING;
 }
 
 void request_promotion() {
@@ -338,12 +349,15 @@ class SuccessionWorker final : SuccessionEnvironment {
  private:
   // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
   // None counts while the postmaster is paused, because no new client can reach the dispatcher.
+  // Neither can one during a smart shutdown, which an idle session prolongs without a limit.
   bool check_dispatcher_stall() {
     const uint64_t heartbeat = get_shared_state().dispatcher_heartbeat;
     if (std::exchange(dispatcher_heartbeat_, heartbeat) != heartbeat && !is_postmaster_paused())
       dispatcher_silence_ = {};
     dispatcher_silence_ += kTickInterval;
-    return dispatcher_silence_ > get_peer_timeout();
+    if (is_postmaster_stopping()) shutdown_duration_ += kTickInterval;
+    return dispatcher_silence_ > get_peer_timeout() ||
+           shutdown_duration_ > kShutdownTimeoutFactor * get_peer_timeout();
   }
 
   // Returns whether most nodes that the partner last reported as lost have answered this server. A
@@ -505,6 +519,7 @@ class SuccessionWorker final : SuccessionEnvironment {
   bool has_compared_wal_ = false;
   uint64_t dispatcher_heartbeat_ = 0;
   std::chrono::milliseconds dispatcher_silence_{};
+  std::chrono::milliseconds shutdown_duration_{};
   uint64_t partner_election_id_ = 0;
   std::optional<SuccessionRole> logged_role_;
   bool has_requested_promotion_ = false;
