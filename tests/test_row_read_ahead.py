@@ -444,9 +444,8 @@ def test_recheck_finds_a_change_by_a_function_of_the_statement(connect, command,
         assert outcome.result().sqlstate == sqlstate
 
 
-@pytest.mark.parametrize("new_id", [2, 3, 4, 100])
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_recheck_finds_a_row_that_its_statement_has_moved(connect, new_id, is_nested):
+def assert_same_recheck(connect, function_body, statement):
+    """Compares `statement` with a heap, after a concurrent update of the only row."""
     holder, connection, observer = connect(), connect(), connect()
     outcomes = []
     for method in ("heap", "mpp"):
@@ -455,22 +454,58 @@ def test_recheck_finds_a_row_that_its_statement_has_moved(connect, new_id, is_ne
             CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100);
             CREATE TABLE high PARTITION OF t DEFAULT;
             INSERT INTO t VALUES (1, 0);
-            CREATE OR REPLACE FUNCTION move_row() RETURNS void LANGUAGE sql
-                AS 'UPDATE t SET id = {new_id} WHERE id = 1'""")
+            CREATE OR REPLACE FUNCTION move_row() RETURNS void LANGUAGE plpgsql
+                AS 'BEGIN {function_body}; END'""")
         holder.execute("BEGIN; UPDATE t SET total = 1")
         with ThreadPoolExecutor(1) as executor:
-            outcome = executor.submit(
-                capture_outcome,
-                connection,
-                f"""WITH changed AS (
-                    UPDATE t SET id = {1 if is_nested else new_id} RETURNING move_row())
-                UPDATE t SET total = 4 FROM changed""",
-            )
+            outcome = executor.submit(capture_outcome, connection, statement)
             wait_until_blocked(observer, connection)
             holder.execute("COMMIT")
             outcomes.append((outcome.result().sqlstate, holder.execute("TABLE t").fetchall()))
         holder.execute("DROP TABLE t")
     assert outcomes[1] == outcomes[0]
+
+
+@pytest.mark.parametrize("new_id", [2, 3, 4, 100])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_recheck_finds_a_row_that_its_statement_has_moved(connect, new_id, is_nested):
+    assert_same_recheck(
+        connect,
+        f"UPDATE t SET id = {new_id} WHERE id = 1",
+        f"""WITH changed AS (UPDATE t SET id = {1 if is_nested else new_id} RETURNING move_row())
+        UPDATE t SET total = 4 FROM changed""",
+    )
+
+
+LATER_MOVE = "UPDATE t SET total = 7; UPDATE t SET id = 100"
+ABORTED_MOVE = "BEGIN UPDATE t SET id = 100; PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN NULL; END"
+
+
+@pytest.mark.parametrize(
+    "function_body",
+    [
+        f"SET mpp.bulk_modification_rows = -1; {LATER_MOVE}",
+        f"SET mpp.bulk_modification_rows = -1; {LATER_MOVE}; EXCEPTION WHEN OTHERS THEN NULL",
+        pytest.param(
+            f"SET mpp.bulk_modification_rows = 0; {LATER_MOVE}",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the nodes record only one kind of move"
+            ),
+        ),
+        *(
+            f"{ABORTED_MOVE}; SET mpp.bulk_modification_rows = 0; UPDATE t SET id = {new_id}"
+            for new_id in (2, 3, 4)
+        ),
+    ],
+    ids=["coordinator", "subtransaction", "nodes", "aborted_2", "aborted_3", "aborted_4"],
+)
+def test_recheck_finds_a_partition_move_among_other_changes(connect, function_body):
+    assert_same_recheck(
+        connect,
+        function_body,
+        """WITH changed AS MATERIALIZED (SELECT move_row())
+        SELECT * FROM t WHERE EXISTS (TABLE changed) FOR UPDATE""",
+    )
 
 
 @pytest.mark.parametrize(

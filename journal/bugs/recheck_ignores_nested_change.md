@@ -11,4 +11,10 @@
   shard counts as changed by the command that moved it.
 - **Same mistake:** A row that the statement had moved to another partition was skipped, where PostgreSQL raises
   40001. The nodes do not distinguish the two kinds of move, so the session notes the moves between partitions.
+- **Regression:** The independent test of clients found a false 40001 after such a move was rolled back, and the nodes
+  then updated the row. The note now has the move's subtransaction, and is ignored if that has aborted.
+- **Open:** The session does not learn which rows a bulk modification moves to another partition. The recheck treats
+  those as updated by the statement: `FOR UPDATE` skips the row, as PostgreSQL does without the concurrent update, and a
+  change gets 27000 instead of 40001. Counting every move of such a command would give a false 40001 for a move
+  between shards. A fix needs a second kind of move in the nodes' deletion records.
 - **Test:** `tests/test_row_read_ahead.py`.

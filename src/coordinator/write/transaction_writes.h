@@ -31,9 +31,10 @@ struct TransactionWrites {
   // The tables and partitions to which the transaction may have written.
   std::set<Oid> written_table_oids;
   EventRows event_rows;
-  // The versions that PostgreSQL's executor has moved to another partition. The data nodes do not
-  // distinguish those from moves to another shard, which are plain updates to PostgreSQL.
-  std::map<StorageId, roaring::Roaring64Map> partition_moves;
+  // The origin locators of the rows that PostgreSQL's executor has moved to another partition, by
+  // the xid of the subtransaction, which may have aborted. The data nodes do not distinguish those
+  // from moves to another shard, which are plain updates to PostgreSQL.
+  std::map<StorageId, std::map<TransactionId, roaring::Roaring64Map>> partition_moves;
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;
