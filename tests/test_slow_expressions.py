@@ -137,20 +137,22 @@ def test_long_search_on_the_coordinator_can_be_cancelled(start_cluster):
 
 def test_results_of_a_long_search_on_the_coordinator(start_cluster):
     connection = start_cluster(2).connect()
-    # The padding and the unused alternative make the search count as long.
-    body = "repeat('äB€ab😀 ' || repeat('😀', 1300), 100) || 'b'"
+    body = "repeat('äB€ab😀 ', 40000)"
+    # Its many RE2 instructions make the search count as long. PostgreSQL's automaton, which is
+    # allocated for each match, has few states.
+    unused_pattern = "[!#%)+/13579;=?ACEGIKMOQSUWY]{30}"
     connection.execute(f"CREATE TABLE documents AS SELECT {body} AS body")
     for call in [
         "{0} ~ 'äb|{1}'",
         "{0} ~* 'Äb|{1}'",
         "regexp_count({0}, '€a|{1}')",
-        "regexp_substr({0}, 'b😀 😀|{1}')",
-        "md5(regexp_replace({0}, '^|b|$|{1}', '<\\&>', 'gi'))",
+        "regexp_substr({0}, 'b😀 ä|{1}')",
+        "md5(regexp_replace({0}, 'b*|{1}', '<\\&>', 'gi'))",
         "md5(regexp_replace({0}, '(€)(x?)(a)(?:{1})?', '\\3\\2\\1', 'g'))",
         "md5(regexp_replace({0}, '(B)(.)y{{0,250}}z{{0,250}}', '\\2\\1', 'g'))",
     ]:
-        actual, expected = (call.format(text, "x{250}y{250}z{250}") for text in ["max(body)", body])
-        query = f"SELECT {actual} IS NOT DISTINCT FROM {expected} FROM documents"
+        actual, expected = (call.format(text, unused_pattern) for text in ["max(body)", body])
+        query = f"SELECT {actual} = {expected} FROM documents"
         assert connection.execute(query).fetchone() == (True,), call
 
 
