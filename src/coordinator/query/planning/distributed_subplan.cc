@@ -171,18 +171,21 @@ DistributedSubplan* try_distribute(Query* query, const char** reason) {
   return call_cpp([&]() -> DistributedSubplan* {
     ConstantFolder folder(nullptr);
     QueryAnalysis analysis;
+    List* sources = NIL;
     const auto analyze = [&] {
       query = folder.inline_user_functions(query);
       analysis = analyze_query(query);
+      // Planning a source by itself can fail, as for a FULL JOIN that its reader would reduce.
+      for (const PostgresSource& source : analysis.postgres_sources) {
+        sources = call_postgres([&] {
+          return lappend(sources,
+                         make_list({makeInteger(source.node_number), source.attribute_numbers,
+                                    planner(source.query, "", 0, nullptr)}));
+        });
+      }
     };
     if (!try_analysis(analyze, reason)) return nullptr;
     return call_postgres([&] {
-      List* sources = NIL;
-      for (const PostgresSource& source : analysis.postgres_sources) {
-        sources =
-            lappend(sources, make_list({makeInteger(source.node_number), source.attribute_numbers,
-                                        planner(source.query, "", 0, nullptr)}));
-      }
       auto* subplan = palloc_object(DistributedSubplan);
       char* fallback_reason = pstrdup(*reason != nullptr ? *reason : "");
       *subplan = {query,
