@@ -294,7 +294,6 @@ def test_prepared_statement_that_prunes_nothing_gets_a_generic_plan(connection):
     assert connection.execute(plan_counts).fetchall() == [(5,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stable condition is folded once")
 def test_condition_follows_a_setting_that_its_statement_changes(connection):
     row_counts = []
     for table, access_method in [("heap_orders", "USING heap"), ("orders", "")]:
@@ -307,3 +306,14 @@ def test_condition_follows_a_setting_that_its_statement_changes(connection):
             SET v = set_config('app.budget', ({budget} - 1)::text, false)::int WHERE {budget} > v"""
         row_counts.append(connection.execute(update).rowcount)
     assert row_counts == [10, 10]
+
+
+def test_error_in_planning_a_source_is_left_to_postgres(oracle):
+    oracle.execute(
+        """CREATE TABLE orders AS SELECT generate_series(1, 20) AS id;
+           CREATE TABLE limits USING heap AS TABLE orders"""
+    )
+    # The system column makes the subquery a PostgreSQL source.
+    pairs = "(SELECT a.id, a.xmin FROM limits a FULL JOIN limits b ON a.id < b.id) pairs"
+    oracle.assert_same_result(f"SELECT id FROM {pairs} JOIN orders USING (id)")
+    assert oracle.assert_same_error(f"SELECT pairs.id FROM {pairs}, orders") == "0A000"

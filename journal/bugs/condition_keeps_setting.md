@@ -1,9 +1,16 @@
-# A condition keeps a setting that its own statement changes (open)
+# A condition keeps a setting that its own statement changes
 
 - **Found by:** The independent test of writes.
 - **Symptom:** An UPDATE reads `current_setting()` in WHERE, and calls `set_config()` in SET. It changes 100 rows,
   where PostgreSQL's sequential scan changes 10.
 - **Cause:** The stable part of the condition is evaluated once, before the data nodes filter the rows.
-- **Fix:** Open; none was tried.
-- **Test:** `test_condition_follows_a_setting_that_its_statement_changes` in `tests/test_statement_binding.py`
-  is an expected failure.
+- **Fix:** The planner searches the statement for `set_config()`, and the sources of its volatile functions and BEFORE ROW
+  triggers also for SET and RESET. If it finds one, PostgreSQL's executor evaluates the stable expressions, and a
+  modification does not read ahead. A comparison with an indexed column stays on the nodes, because an index scan also
+  computes its key once.
+- **Rejected:** Assuming that every volatile function or trigger changes a setting. A filter such as
+  `created_at > now() - interval '1 day'` would then send the whole table to the coordinator.
+- **Limit:** The search does not see C functions, a partition's own triggers, or the triggers that a function fires.
+  Such a statement gets the result of an index scan, which the contract of STABLE allows.
+- **Test:** `tests/test_setting_changes.py`, and `test_condition_follows_a_setting_that_its_statement_changes` in
+  `tests/test_statement_binding.py`.

@@ -55,8 +55,11 @@ Effect find_modification_effect(ModifyTableState* node) {
 }
 
 Effect find_custom_scan_effect(const CustomScan& scan, EffectFinder find_effect) {
-  if (scan.methods == &kTableScanMethods)
-    return find_expression_effect({scan.custom_exprs}, find_effect);
+  if (scan.methods == &kTableScanMethods) {
+    return boolVal(list_nth(scan.custom_private, kReadsChangedSettingField))
+               ? Effect::kAny
+               : find_expression_effect({scan.custom_exprs}, find_effect);
+  }
   return scan.methods == &kQueryScanMethods
              ? find_effect(get_field<Query>(scan.custom_private, kQueryField))
              : Effect::kAny;

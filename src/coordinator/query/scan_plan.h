@@ -39,6 +39,8 @@ enum TableScanField {
   kReductionField,
   // A Boolean: the order of the rows cannot affect the result.
   kIsOrderUnusedField,
+  // A Boolean: the scan's query may read a setting that the statement changes between two rows.
+  kReadsChangedSettingField,
 };
 
 template <typename T>

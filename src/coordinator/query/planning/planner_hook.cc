@@ -5,6 +5,7 @@
 #include "common/interrupts.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
+#include "coordinator/query/planning/setting_changes.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/session_memory.h"
@@ -13,8 +14,10 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "catalog/pg_proc.h"
 #include "optimizer/paths.h"
 #include "optimizer/planner.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
@@ -23,6 +26,7 @@ namespace {
 
 struct PlanningState {
   const char* fallback_reason = nullptr;
+  bool changes_settings = false;
   // Set by plan_repetition().
   const PlannedStmt* repeated_statement = nullptr;
 };
@@ -30,11 +34,20 @@ struct PlanningState {
 // Of the statement that the PostgreSQL planner is planning.
 PlanningState planning_state;
 
+// Throws PostgresError.
+bool may_inline_set_function(Query* query) {
+  return has_descendant(query, [](Node* node, Index) {
+    const auto* call = as<FuncExpr>(node);
+    return IsA(node, FuncExpr) && call->funcretset && call->funcid >= FirstNormalObjectId &&
+           call_postgres([&] { return func_volatile(call->funcid); }) != PROVOLATILE_VOLATILE;
+  });
+}
+
 PlannedStmt* run_postgres_planner(PlannerCall call, PlannerStage next_stage,
-                                  const char* fallback_reason) {
+                                  const SplitResult& split) {
   const PlanningState enclosing_state = planning_state;
   PlannedStmt* volatile statement = nullptr;
-  planning_state = {fallback_reason};
+  planning_state = {split.fallback_reason, split.changes_settings};
   PG_TRY();
   {
     statement = next_stage(call);
@@ -51,8 +64,12 @@ PlannedStmt* run_postgres_planner(PlannerCall call, PlannerStage next_stage,
 
 PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
   Query* query = call.query;
-  SplitResult split;
-  if (reads_distributed_table(query)) {
+  const bool is_distributed = reads_distributed_table(query);
+  SplitResult split{.changes_settings = call_cpp([&] {
+                      return (is_distributed || may_inline_set_function(query)) &&
+                             may_change_settings(query);
+                    })};
+  if (is_distributed) {
     // A parallel worker has no connection to the data nodes.
     call.cursor_options &= ~CURSOR_OPT_PARALLEL_OK;
     if (!is_query_pushdown_enabled()) {
@@ -66,7 +83,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
       split_statement(query, split);
     }
   }
-  PlannedStmt* statement = run_postgres_planner(call, next_stage, split.fallback_reason);
+  PlannedStmt* statement = run_postgres_planner(call, next_stage, split);
   foreach_ptr(DistributedSubplan, subplan, split.subplans) {
     add_subplan_dependencies(statement, *subplan);
     statement->planTree->total_cost += estimate_subplan_cost(*subplan);
@@ -91,7 +108,8 @@ void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
       !list_member_oid(statement->relationOids, entry->relid)) {
     mark_dummy_rel(relation);
   }
-  set_engine_path(root, relation, entry, planning_state.fallback_reason);
+  set_engine_path(root, relation, entry, planning_state.fallback_reason,
+                  planning_state.changes_settings);
 }
 
 void avoid_workers_after_write(QueryDesc* query) {

@@ -42,6 +42,18 @@ bool is_aggregated(const Query& query) {
          query.havingQual != nullptr;
 }
 
+// Returns whether `query` may read a setting that the statement changes after the query's first
+// row.
+bool reads_changed_setting(Query* query, SplitResult& result) {
+  const bool has_one_row = query->hasAggs && query->groupClause == NIL && !query->hasTargetSRFs;
+  if (!result.changes_settings || has_one_row || !contain_mutable_functions(as_node(query))) {
+    return false;
+  }
+  if (result.fallback_reason == nullptr)
+    result.fallback_reason = "a statement that changes a setting";
+  return true;
+}
+
 bool is_computed_by_lower_part(Node* node, const ColumnExtraction& extraction) {
   if (IsA(node, Var)) return as<Var>(node)->varlevelsup == extraction.depth;
   if (extraction.point == SplitPoint::kJoin) return false;
@@ -170,6 +182,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
     return false;
   }
   Query* lower = make_lower_part(*query, point);
+  if (reads_changed_setting(point == SplitPoint::kJoin ? lower : query, result)) return false;
   Query* upper = make_upper_part(*query, point);
   List* upper_filters = NIL;
   if (point != SplitPoint::kLimit) {
@@ -317,8 +330,9 @@ bool split_subqueries(Node* node, void* context) {
   const bool is_self_contained = (!is_plain_scan(*query) || query == result.insert_source) &&
                                  query->commandType == CMD_SELECT &&
                                  !call_cpp([&] { return has_outer_reference(query); });
-  DistributedSubplan* subplan =
-      is_self_contained ? try_distribute(copy_shallow(query), &result.fallback_reason) : nullptr;
+  DistributedSubplan* subplan = is_self_contained && !reads_changed_setting(query, result)
+                                    ? try_distribute(copy_shallow(query), &result.fallback_reason)
+                                    : nullptr;
   if (subplan == nullptr) {
     split_query(query, is_self_contained, result);
     return false;
@@ -353,7 +367,7 @@ void split_statement(Query* statement, SplitResult& result) {
   if (statement->commandType == CMD_INSERT && list_length(statement->rtable) == 2) {
     result.insert_source = lsecond_node(RangeTblEntry, statement->rtable)->subquery;
   }
-  result.subplans = add_scan_reductions(statement);
+  if (!reads_changed_setting(statement, result)) result.subplans = add_scan_reductions(statement);
   split_query(statement, statement->commandType == CMD_SELECT, result);
 }
 

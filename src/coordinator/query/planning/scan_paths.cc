@@ -20,6 +20,7 @@ extern "C" {
 #include "optimizer/restrictinfo.h"
 #include "parser/parsetree.h"
 #include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -50,6 +51,29 @@ bool can_push_down(PlannerInfo* root, RelOptInfo* relation, RestrictInfo* restri
   }
   const Oid relation_oid = planner_rt_fetch(relation->relid, root)->relid;
   return call_cpp([&] { return can_filter_on_nodes(relation_oid, clause, is_error_allowed); });
+}
+
+// Returns whether `clause` compares an indexed column with a value that an index scan of a heap
+// table would compute only once.
+bool is_index_condition(Node* clause, Oid relation_oid) {
+  const bool has_array = IsA(clause, ScalarArrayOpExpr);
+  if (!has_array && !IsA(clause, OpExpr)) return false;
+  const Oid operator_oid =
+      has_array ? as<ScalarArrayOpExpr>(clause)->opno : as<OpExpr>(clause)->opno;
+  List* operands = has_array ? as<ScalarArrayOpExpr>(clause)->args : as<OpExpr>(clause)->args;
+  if (get_op_index_interpretation(operator_oid) == NIL || get_oprrest(operator_oid) == F_NEQSEL ||
+      list_length(pull_var_clause(clause, PVC_RECURSE_PLACEHOLDERS)) != 1) {
+    return false;
+  }
+  Relation table = table_open(relation_oid, NoLock);
+  const Bitmapset* columns = RelationGetIndexAttrBitmap(table, INDEX_ATTR_BITMAP_HOT_BLOCKING);
+  table_close(table, NoLock);
+  foreach_ptr(Node, operand, operands) {
+    Node* value = IsA(operand, RelabelType) ? as_node(as<RelabelType>(operand)->arg) : operand;
+    if (!IsA(value, Var)) continue;
+    return bms_is_member(as<Var>(value)->varattno - FirstLowInvalidHeapAttributeNumber, columns);
+  }
+  return false;
 }
 
 // Returns the columns that `expressions` read, with SelfItemPointerAttributeNumber for ctid.
@@ -118,6 +142,7 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   scan->scan.plan.targetlist = targets;
   const RangeTblEntry* entry = planner_rt_fetch(relation->relid, root);
   restrictions = sort_restrictions(restrictions, entry->relid, relation->relids);
+  const bool changes_settings = boolVal(lsecond(path->custom_private));
   // A filter must not run on the nodes before a filter of a lower level that runs here.
   Index min_local_security_level = UINT_MAX;
   foreach_node(RestrictInfo, restriction, restrictions) {
@@ -127,7 +152,10 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
     // policy of a lower level hides.
     const bool is_error_allowed = scan->scan.plan.qual == NIL && !are_failing_filters_local &&
                                   restriction_is_securely_promotable(restriction, relation);
-    if (bms_is_subset(restriction->clause_relids, relation->relids) &&
+    const bool reads_changed_setting =
+        changes_settings && contain_mutable_functions(as_node(restriction->clause)) &&
+        !(root->query_level == 1 && is_index_condition(as_node(restriction->clause), entry->relid));
+    if (!reads_changed_setting && bms_is_subset(restriction->clause_relids, relation->relids) &&
         can_push_down(root, relation, restriction, min_local_security_level, is_error_allowed)) {
       scan->custom_exprs = lappend(scan->custom_exprs, restriction->clause);
     } else {
@@ -138,9 +166,10 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   // PostgreSQL may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
-  scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
-                                    make_reduction_fields(*entry, attribute_numbers),
-                                    makeBoolean(is_order_unused(root))});
+  scan->custom_private = make_list(
+      {linitial(path->custom_private), attribute_numbers,
+       make_reduction_fields(*entry, attribute_numbers), makeBoolean(is_order_unused(root)),
+       makeBoolean(changes_settings && contain_mutable_functions(as_node(root->parse)))});
   return &scan->scan.plan;
 }
 
@@ -175,7 +204,7 @@ bool is_plain_table_scan(const RelOptInfo& relation, const RangeTblEntry& entry)
 }  // namespace
 
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
-                     const char* fallback_reason) {
+                     const char* fallback_reason, bool changes_settings) {
   if (entry->tablesample != nullptr && entry->tablesample->tsmhandler == F_SYSTEM &&
       call_cpp([&] { return is_distributed_table(OpenRelation(entry->relid).get()); })) {
     // A distributed table has no blocks, so each row is sampled by itself.
@@ -193,7 +222,8 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
   path->custom_private =
       subplan_fields != NIL
           ? subplan_fields
-          : make_list({makeString(pstrdup(fallback_reason ? fallback_reason : ""))});
+          : make_list({makeString(pstrdup(fallback_reason ? fallback_reason : "")),
+                       makeBoolean(changes_settings)});
   path->path.pathtype = T_CustomScan;
   path->path.parent = relation;
   path->path.pathtarget = relation->reltarget;

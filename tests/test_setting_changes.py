@@ -1,0 +1,76 @@
+"""A stable expression follows a setting that its own statement changes between two rows."""
+
+import pytest
+
+BUDGET = "current_setting('app.budget')::int"
+SPEND = f"set_config('app.budget', ({BUDGET} - 1)::text, false)::int"
+
+
+@pytest.fixture
+def orders(oracle):
+    """The rows differ only in `id`, so no result depends on their order."""
+    oracle.execute(
+        f"""
+        CREATE TABLE orders (id int PRIMARY KEY, cost int);
+        INSERT INTO orders SELECT generate_series(1, 6000), 0;
+        CREATE TABLE payments (cost int);
+        ANALYZE orders;
+        CREATE FUNCTION "Spend"() RETURNS int LANGUAGE sql RETURN {SPEND};
+        CREATE FUNCTION spend_indirectly() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN RETURN "Spend"(); END';
+        CREATE FUNCTION spend_all() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN /* all */ SET app.budget = 0; RETURN 0; END';
+        CREATE FUNCTION spend_for_row() RETURNS trigger LANGUAGE plpgsql
+            AS $$BEGIN EXECUTE 'SET app.budget = ' || {BUDGET} - 1; RETURN NEW; END$$;
+        CREATE FUNCTION list_affordable() RETURNS SETOF orders STABLE LANGUAGE sql
+            AS $$SELECT * FROM orders WHERE cost < {BUDGET}$$;
+        CREATE TRIGGER spend BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION spend_for_row()
+        """
+    )
+    return oracle
+
+
+def test_expression_follows_a_setting_that_its_statement_changes(orders):
+    condition = f"WHERE cost < {BUDGET}"
+    for statement in [
+        f"SELECT {SPEND} FROM orders {condition}",
+        f"SELECT {SPEND} FROM orders {condition} LIMIT 50",
+        f"SELECT {SPEND} FROM list_affordable()",
+        f"SELECT {SPEND}, rest FROM (SELECT {BUDGET} - cost AS rest FROM orders LIMIT 20) o",
+        f"SELECT {SPEND}, (SELECT count(*) FROM orders {condition}) FROM orders LIMIT 20",
+        f"""SELECT {SPEND}, (SELECT count(*) + o.cost FROM orders {condition})
+            FROM orders o LIMIT 20""",
+        f"SELECT spend_indirectly() FROM orders {condition}",
+        f"UPDATE orders SET cost = spend_all() {condition}",
+        f"UPDATE orders SET cost = {SPEND} {condition} AND id NOT IN (TABLE payments)",
+        f"UPDATE orders SET cost = 1 {condition} RETURNING {SPEND}",
+        f"DELETE FROM orders {condition} RETURNING {SPEND}",
+        f"SELECT {SPEND} FROM (SELECT FROM orders {condition} FOR UPDATE) o",
+        f"INSERT INTO payments SELECT cost FROM orders {condition}",
+        f"INSERT INTO payments SELECT {BUDGET} FROM orders WHERE id < 9 RETURNING cost",
+        # An index scan computes its key once.
+        f"UPDATE orders SET cost = {SPEND} WHERE id IN ({BUDGET}, {BUDGET} + 5)",
+    ]:
+        orders.execute("BEGIN; SET app.budget = 10")
+        orders.assert_same_result(statement)
+        orders.execute("ROLLBACK")
+
+
+def test_condition_follows_a_setting_that_a_trigger_changes(orders):
+    orders.execute(
+        """CREATE TRIGGER spend BEFORE UPDATE ON orders
+               FOR EACH ROW EXECUTE FUNCTION spend_for_row();
+           SET app.budget = 10"""
+    )
+    orders.assert_same_result(f"UPDATE orders SET cost = 1 WHERE cost < {BUDGET}")
+    orders.assert_same_result(f"UPDATE orders SET cost = {BUDGET} WHERE id < 9 RETURNING cost")
+
+
+def test_other_volatile_function_leaves_the_condition_on_the_nodes(orders):
+    orders.execute(
+        """CREATE FUNCTION clear_payments() RETURNS void LANGUAGE plpgsql
+               AS 'BEGIN UPDATE payments SET cost = 0; END';
+           SET app.budget = 10"""
+    )
+    plan = orders.mpp.execute(f"EXPLAIN SELECT clear_payments() FROM orders WHERE cost < {BUDGET}")
+    assert "MppQuery" in str(plan.fetchall())
