@@ -53,7 +53,23 @@ def test_cursor_follows_changed_settings(orders):
         "SELECT region, day FROM orders o LEFT JOIN local_orders l ON l.id = o.id + 1000",
         "SELECT day FROM orders LEFT JOIN local_orders USING (id)",
         "SELECT get_region(), get_day(created_at), created_at::date FROM orders ORDER BY id",
+        "SELECT (SELECT region FROM local_orders l WHERE l.id = o.id), get_region() FROM orders o",
+        "SELECT created_at::date + (SELECT max(id) FROM orders) FROM orders",
+        """SELECT EXISTS (SELECT FROM local_orders l WHERE l.id >= o.id AND region = 'south'),
+               CASE WHEN quantity = 0 THEN (SELECT o.created_at::text FROM carriers) END,
+               'west' IN (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o""",
+        """SELECT (SELECT day FROM local_orders l WHERE l.id = max(o.id) AND l.id = o.id)
+           FROM orders o GROUP BY id""",
+        """SELECT upper(label) FROM (SELECT (SELECT l.region || o.day FROM local_orders l
+           WHERE l.id = o.id) AS label FROM local_orders o) labels""",
+        """WITH recent AS (SELECT id, day FROM local_orders)
+           SELECT (SELECT day FROM recent WHERE id = o.id) FROM orders o""",
+        "SELECT current_setting('app.region') || floor(random()) FROM orders",
+        "SELECT unnest(ARRAY[created_at, created_at])::date FROM orders",
+        "SELECT created_at::text || floor(random()) FROM orders ORDER BY id",
         # These are computed at the first fetch.
+        "SELECT created_at::text || (SELECT get_region()) FROM orders ORDER BY id",
+        "SELECT quantity::text || (SELECT max(region) FROM local_orders) FROM orders",
         "SELECT region, day FROM local_orders ORDER BY day",
         "SELECT created_at::date FROM orders GROUP BY id, 1",
     ]:
@@ -121,13 +137,49 @@ def test_cursor_reads_a_view_that_is_joined_with_a_function(orders):
     orders.assert_same_result("FETCH 3 IN report")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine computes the subquery")
 def test_subquery_of_a_cursor_follows_a_changed_setting(orders):
     orders.execute(
         """BEGIN;
-           DECLARE report CURSOR FOR
-               SELECT (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o;
-           FETCH report;
-           SET LOCAL app.region = 'south'"""
+           DO $$DECLARE report refcursor = 'report'; step int = 1; BEGIN
+               OPEN report FOR
+                   SELECT id, (SELECT region || l.id FROM local_orders l WHERE l.id = o.id + step)
+                   FROM orders o ORDER BY id;
+           END$$"""
     )
-    orders.assert_same_result("FETCH report")
+    for change in [*CHANGES, "RESET ROLE"]:
+        orders.assert_same_result("FETCH 3 IN report")
+        orders.execute(change)
+    orders.assert_same_result("FETCH ALL report")
+    orders.execute("COMMIT")
+
+
+REGION = "(SELECT max(region) FROM local_orders)"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT created_at::text || {REGION} FROM orders",
+        f"SELECT created_at::text || {REGION} FROM orders ORDER BY id",
+        f"SELECT (SELECT region || {REGION} FROM local_orders WHERE id = o.id) FROM orders o",
+        f"SELECT CASE WHEN get_region() <> 'north' THEN {REGION} END FROM orders",
+        "SELECT get_region() IN (SELECT region FROM local_orders) FROM orders",
+        """SELECT (SELECT count(*) FROM orders WHERE id = o.id AND (SELECT get_region()) = 'north')
+           FROM orders o""",
+        """SELECT EXISTS (SELECT FROM local_orders WHERE id = o.id AND day = '2026-01-31')
+           FROM orders o""",
+        """WITH recent AS MATERIALIZED (SELECT id, region FROM local_orders)
+           SELECT (SELECT region || get_day(created_at) FROM recent WHERE id = o.id)
+           FROM orders o""",
+        f"""SELECT (SELECT count(*) FROM local_orders WHERE id = o.id AND day = '2026-01-31')
+            || {REGION} FROM orders o""",
+    ],
+    ids=["cast", "sorted", "nested", "conditional", "in", "policy", "exists", "cte", "filter"],
+)
+def test_uncorrelated_subquery_keeps_its_first_result(orders, query):
+    orders.execute(f"ANALYZE orders; BEGIN; DECLARE report CURSOR FOR {query}; SAVEPOINT unchanged")
+    for change in [*CHANGES, "ROLLBACK TO unchanged", CHANGES[1]]:
+        orders.assert_same_result("FETCH 2 IN report")
+        orders.execute(change)
+    orders.assert_same_result("FETCH ALL report")
+    orders.execute("COMMIT")

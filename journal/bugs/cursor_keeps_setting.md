@@ -13,7 +13,12 @@
   were returned, because their values change. PostgreSQL has no cheap test for a changed setting either.
 - **Also fixed:** `FETCH 0` declared that all rows would be read, so the next fetch could raise the error of
   a later row.
-- **Open:** A column that has a subquery keeps the settings of the first fetch, as do the other columns of that
-  list. Deferring a correlated subquery would run it on the coordinator for each row.
-- **Test:** `tests/test_cursor_settings.py`, with the expected failure
-  `test_subquery_of_a_cursor_follows_a_changed_setting`.
+- **Subqueries:** Deferring a correlated subquery would run it on the coordinator for each row of every such cursor.
+  The engine therefore returns both the column and its operands. Each fetch compares the role and the session's
+  settings with those of the first. Only if they differ does PostgreSQL compute the column from the operands.
+- **Uncorrelated subqueries:** PostgreSQL keeps their first result, so a first version that ran the whole column again
+  after each change had new wrong values. If such a subquery may read a setting, the column's plan now runs from the first
+  row until all its subplans have started, and lasts as long as the cursor. Restoring the old settings later was
+  rejected: a custom setting cannot become undefined again.
+- **Cost:** After a change, up to one scan for each row. The subquery of the last item runs once more, on the coordinator.
+- **Test:** `tests/test_cursor_settings.py`.

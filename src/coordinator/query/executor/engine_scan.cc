@@ -8,6 +8,7 @@
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
@@ -144,7 +145,8 @@ void EngineScan::defer_columns() {
   const std::optional<DeferredColumns> columns =
       defer_stable_columns(get_field<Query>(query_fields_, kQueryField), source_numbers);
   if (!columns) return;
-  projection_ = std::make_unique<FetchProjection>(*columns, state_->ss);
+  projection_ = std::make_unique<FetchProjection>(
+      *columns, state_->ss, std::bind_front(&EngineScan::start_in_postgres, this));
   query_fields_ = call_postgres([&] { return list_copy(query_fields_); });
   lfirst(list_nth_cell(query_fields_, kQueryField)) = columns->operand_query;
   emit_all_columns();
@@ -453,13 +455,19 @@ PlannedStmt* EngineScan::plan_in_postgres(const Query* query) const {
   return statement;
 }
 
-std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* query) const {
+std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* query,
+                                                                 ParamListInfo parameters) {
   if (planning_error_) throw Error(planning_error_->get_info());
-  PlannedStmt* plan = are_partitions_changed_ ? saved_plans_.at(query) : plan_in_postgres(query);
+  if (!saved_plans_.contains(query)) {
+    const MemoryContextScope scope(state_->ss.ps.state->es_query_cxt);
+    saved_plans_.emplace(query, plan_in_postgres(query));
+  }
+  PlannedStmt* plan = saved_plans_.at(query);
   if (are_partitions_changed_) call_postgres([&] { remove_dropped_permissions(*plan); });
   std::unique_ptr<PostgresStatement> statement;
   context_.run_in_context([&] {
-    statement = std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_);
+    statement =
+        std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_, parameters);
   });
   return statement;
 }
@@ -471,8 +479,10 @@ void EngineScan::save_postgres_plans() {
   // A failed cursor keeps its scans, whose tables may have been dropped since.
   planning_error_ = run_speculatively(
       [&] {
-        const Query* query = get_field<Query>(query_fields_, kQueryField);
-        saved_plans_[query] = plan_in_postgres(query);
+        std::vector<const Query*> queries;
+        if (projection_) queries = projection_->list_queries();
+        queries.push_back(get_field<Query>(query_fields_, kQueryField));
+        for (const Query* query : queries) saved_plans_[query] = plan_in_postgres(query);
       },
       [](const Error& error) {
         return is_evaluation_error(error) || error.get_info().sqlstate == "XX000";
@@ -522,10 +532,19 @@ void EngineScan::skip_returned_rows(ReturnedRows& rows, const Error& error) {
   next_held_index_ = 0;
 }
 
+bool EngineScan::may_skip_source_rows() const {
+  if (!has_speculative_errors_ || (destination_ && !destination_->is_repeatable())) return false;
+  return (may_stop_early_ && !destination_) ||
+         has_descendant(get_field<Query>(query_fields_, kQueryField), [](Node* node, Index) {
+           return IsA(node, SubLink) || (IsA(node, Query) && can_stop_early(*as<Query>(node)));
+         });
+}
+
 void EngineScan::start_engine_query() {
   std::vector<ExternalSource> sources;
   are_statements_used_ = true;
   for (const size_t index : bound_.postgres_source_indexes) {
+    if (may_skip_source_rows()) postgres_statements_[index]->limit_recursion();
     sources.push_back(postgres_statements_[index]->create_reader());
   }
   if (destination_) {
@@ -689,13 +708,16 @@ void EngineScan::restart(bool have_parameters_changed) {
   next_batch_index_ = 0;
   have_parameters_changed &= query_fields_ == NIL;
   have_parameters_changed_ |= have_parameters_changed;
-  if (have_parameters_changed || !stored_batches_) discard_rows();
+  if (std::exchange(are_rows_expired_, false) || have_parameters_changed || !stored_batches_) {
+    discard_rows();
+  }
 }
 
 void EngineScan::finish() {
   query_.reset();
   stop_query();
   finish_postgres_statements();
+  if (projection_) projection_->finish_statements();
 }
 
 bool EngineScan::prepare_explained_plan() {
@@ -711,6 +733,12 @@ const BoundQuery& EngineScan::get_explained_query() {
 
 QueryDesc* EngineScan::get_postgres_query(uint32_t source_index) const {
   return postgres_statements_[bound_.postgres_source_indexes[source_index]]->get_query_descriptor();
+}
+
+void expire_stored_rows(const EState* executor) {
+  for (const auto& [key, scan] : scans_by_node) {
+    if (key.first == executor) scan->expire_rows();
+  }
 }
 
 void prepare_scans_for_ddl(Node* statement) {

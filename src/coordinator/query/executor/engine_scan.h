@@ -88,6 +88,8 @@ class EngineScan {
   // false, and keeps none, if that count would not stay positive. Precondition: no row was fetched.
   bool prefetch_rows(int64_t& remaining_row_count);
   void restart(bool have_parameters_changed);
+  // Makes the next restart() discard the stored rows.
+  void expire_rows() { are_rows_expired_ = true; }
   // Called before a table that the statement reads is attached or detached. The binder could not
   // map its columns afterwards, so any later run uses PostgreSQL's plan of this moment.
   void save_postgres_plans();
@@ -139,13 +141,17 @@ class EngineScan {
   // Changes the options so that the next plan cannot fail with the SQLSTATE `code`. Returns false
   // if `code` is not the error of an exchange, or if the options already ruled that exchange out.
   bool avoid_failed_exchange(const std::string& code);
+  // The engine reads a source to its end. Returns whether PostgreSQL's plan may need only its first
+  // rows, and can repeat the query.
+  [[nodiscard]] bool may_skip_source_rows() const;
   void start_engine_query();
   // Fetches batches until the held ones have `byte_count` bytes. Returns false at the query's end.
   bool hold_back_batches(size_t byte_count);
   void hold_back_next_batch();
   [[nodiscard]] bool can_repeat_after(const Error& error) const;
   PlannedStmt* plan_in_postgres(const Query* query) const;
-  std::unique_ptr<PostgresStatement> start_in_postgres(const Query* query) const;
+  std::unique_ptr<PostgresStatement> start_in_postgres(const Query* query,
+                                                       ParamListInfo parameters = nullptr);
   void repeat_in_postgres(const Error& error);
   void skip_returned_rows(ReturnedRows& rows, const Error& error);
   bool fetch_new_batch(Batch& batch);
@@ -213,9 +219,9 @@ class EngineScan {
   // Set instead of `query_` while PostgreSQL repeats the query.
   std::unique_ptr<PostgresStatement> repetition_;
   ExternalSource read_repetition_;
-  // These three are set by save_postgres_plans().
-  bool are_partitions_changed_ = false;
   absl::flat_hash_map<const Query*, PlannedStmt*> saved_plans_;
+  // These two are set by save_postgres_plans().
+  bool are_partitions_changed_ = false;
   std::optional<Error> planning_error_;
   std::vector<OperatorStatistics> statistics_;
   Batch batch_;
@@ -226,6 +232,7 @@ class EngineScan {
   bool have_parameters_changed_ = false;
   // All batches so far, if they may be read again.
   std::optional<BatchStore> stored_batches_;
+  bool are_rows_expired_ = false;
   bool is_key_read_ = false;
 };
 
@@ -233,6 +240,8 @@ class EngineScan {
 EngineScan* find_engine_scan(PlanState* node);
 // Calls start_fetch() for the scans below `node` whose rows reach it one by one. C-style code.
 void start_cursor_fetch(PlanState* node, bool defers_columns);
+// Calls expire_rows() for the scans of `executor`.
+void expire_stored_rows(const EState* executor);
 // Calls save_postgres_plans() for the scans that the utility `statement` affects. C-style code.
 void prepare_scans_for_ddl(Node* statement);
 

@@ -13,18 +13,39 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// A hierarchy has few iterations, and those of a series are quick.
+constexpr double kMaxHierarchyDepth = 100;
+constexpr double kMaxSeriesSeconds = 1;
+constexpr double kMaxRecursionRowCount = 5e6;
+
+// PostgreSQL does not export this function.
+ExecProcNodeMtd run_recursive_union = nullptr;
+
+// C-style code.
+TupleTableSlot* run_limited_recursion(PlanState* node) {
+  const Instrumentation& counters = *innerPlanState(node)->instrument;
+  const double row_count = counters.ntuples + counters.tuplecount;
+  if ((counters.nloops > kMaxHierarchyDepth && counters.total > kMaxSeriesSeconds) ||
+      row_count > kMaxRecursionRowCount) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("a recursive CTE has not ended after %.0f iterations and %.0f rows",
+                   counters.nloops, row_count));
+  }
+  return run_recursive_union(node);
+}
 
 }  // namespace
 
 PostgresStatement::PostgresStatement(PlannedStmt* statement, EState* parent,
-                                     ResourceOwner parent_owner)
+                                     ResourceOwner parent_owner, ParamListInfo parameters)
     : owner_(call_postgres(
           [&] { return ResourceOwnerCreate(parent_owner, "mpp PostgreSQL statement"); })) {
   call_with_own_resources([&] {
     MemoryContext caller_context = MemoryContextSwitchTo(parent->es_query_cxt);
-    query_ = CreateQueryDesc(
-        statement, parent->es_sourceText, parent->es_snapshot, parent->es_crosscheck_snapshot,
-        None_Receiver, parent->es_param_list_info, parent->es_queryEnv, parent->es_instrument);
+    query_ = CreateQueryDesc(statement, parent->es_sourceText, parent->es_snapshot,
+                             parent->es_crosscheck_snapshot, None_Receiver,
+                             parameters != nullptr ? parameters : parent->es_param_list_info,
+                             parent->es_queryEnv, parent->es_instrument);
     ExecutorStart(query_, parent->es_top_eflags & (EXEC_FLAG_EXPLAIN_ONLY | EXEC_FLAG_WITH_NO_DATA |
                                                    EXEC_FLAG_EXPLAIN_GENERIC));
     MemoryContextSwitchTo(caller_context);
@@ -64,6 +85,42 @@ ExternalSource PostgresStatement::create_reader(uint32_t max_row_count) {
     batch = builder.finish();
     return batch.row_count > 0;
   };
+}
+
+void PostgresStatement::limit_recursion() {
+  call_postgres([&] {
+    MemoryContext caller_context = MemoryContextSwitchTo(query_->estate->es_query_cxt);
+    foreach_ptr(PlanState, node, query_->estate->es_subplanstates) {
+      if (node == nullptr || !IsA(node, RecursiveUnionState) ||
+          node->ExecProcNodeReal == run_limited_recursion) {
+        continue;
+      }
+      Instrumentation*& counters = innerPlanState(node)->instrument;
+      if (counters == nullptr) counters = InstrAlloc(1, INSTRUMENT_ROWS, false);
+      counters->need_timer = true;
+      run_recursive_union = std::exchange(node->ExecProcNodeReal, run_limited_recursion);
+    }
+    MemoryContextSwitchTo(caller_context);
+  });
+}
+
+Datum PostgresStatement::compute_value(bool& is_null) {
+  Datum value = 0;
+  call_with_own_resources([&] {
+    MemoryContext caller_context = MemoryContextSwitchTo(query_->estate->es_query_cxt);
+    ExecReScan(query_->planstate);
+    value = slot_getattr(ExecProcNode(query_->planstate), 1, &is_null);
+    MemoryContextSwitchTo(caller_context);
+  });
+  return value;
+}
+
+bool PostgresStatement::have_subplans_started() const {
+  foreach_ptr(PlanState, node, query_->estate->es_subplanstates) {
+    // ExecProcNodeFirst() replaces itself.
+    if (node != nullptr && node->ExecProcNode != node->ExecProcNodeReal) return false;
+  }
+  return true;
 }
 
 TupleTableSlot* PostgresStatement::fetch_row(int reader_index) {
