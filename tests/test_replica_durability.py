@@ -300,6 +300,31 @@ def test_returning_node_repairs_a_file_that_was_copied_damaged(start_cluster):
     assert cluster.execute(READ_NOTES.format("notes")) == [(20000, 200010000)]
 
 
+def test_leader_gets_a_repaired_file_beside_a_lost_one(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.scrub_pause": "1s"}, has_mirrors=True)
+    leader, follower = cluster.data_nodes
+    for table, row_count in (("drafts", 20000), ("notes", 30000)):
+        cluster.execute(CREATE_NOTES.format(table))
+        cluster.execute(INSERT_NOTES.format(table, 1, row_count))
+    destroy_disk(follower)
+    for path in list_segment_files(leader):
+        flip_middle_bit(path)
+    start_node(cluster, follower)
+    wait_for_damaged_replicas(cluster, cluster.data_nodes)
+    # A copy in the other direction leaves the files of both replicas marked as unrepaired.
+    cluster.stop(leader)
+    wait_for_removal(cluster, leader)
+    start_node(cluster, leader)
+    wait_for_damaged_replicas(cluster, cluster.data_nodes)
+    leader, follower = follower, leader
+    # This restores the file of notes.
+    flip_middle_bit(list_segment_files(follower)[0])
+    wait_until(lambda: len(list(leader.data_directory.glob("mpp_segments/*.unrepaired"))) == 1)
+    wait_for_damaged_replicas(cluster, cluster.data_nodes)
+    destroy_disk(follower)
+    assert cluster.execute(READ_NOTES.format("notes")) == [(30000, 450015000)]
+
+
 def test_stale_rows_of_a_lost_file_outlast_their_replica(start_cluster):
     settings = {**SETTINGS, "mpp.segment_file_min_rows": 2000, "mpp.scrub_pause": "1s"}
     cluster = start_cluster(2, settings, has_mirrors=True)

@@ -212,13 +212,15 @@ bool ShardController::can_repair(const Shard& shard, ReplicaLocation damaged,
     return false;
   if (!is_damaged(shard.id, source)) return true;
   const ReplicaStatus& status = get_status(shard.id, damaged);
+  const ReplicaStatus& source_status = get_status(shard.id, source);
+  // A copy has at most the source's damaged files, so these repairs end.
+  if (source_status.is_unrepairable() &&
+      (!status.is_complete || status.damaged_file_count > source_status.damaged_file_count))
+    return true;
   // Two damaged replicas rarely lack the same file. The follower is copied first, from its own
   // intact files and those of the leader.
-  if (source == shard.replicas[0])
-    return !status.is_unrepairable() || has_untried_repair_source(shard, damaged);
-  const ReplicaStatus& source_status = get_status(shard.id, source);
-  return !status.is_unrepairable() && source_status.is_unrepairable() &&
-         (!status.is_complete || status.damaged_file_count > source_status.damaged_file_count);
+  return source == shard.replicas[0] &&
+         (!status.is_unrepairable() || has_untried_repair_source(shard, damaged));
 }
 
 // A target is not counted, because its own copy uses its files.
