@@ -14,6 +14,7 @@ from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
 from harness.manual_hosts import ManualHosts
 from harness.node import send_signal
+from harness.shards import wait_for_balance, wait_for_removal
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -306,6 +307,110 @@ def test_node_that_has_lost_a_commit_confirms_no_read_of_the_standby(hosts, is_d
     wait_until(lambda: hosts.execute("SELECT 1", hosts.standby), ignored_errors=(psycopg.Error,))
     with pytest.raises(psycopg.OperationalError, match="may lack commits"):
         hosts.execute(NOTES, hosts.standby)
+
+
+def test_nodes_that_store_no_commits_elect_no_old_disk(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
+        hosts.start()
+        removed_node, stale_node, current_node = hosts.data_nodes
+        with removed_node.pause():
+            wait_for_removal(hosts, removed_node)
+            with stale_node.pause():
+                wait_until(
+                    lambda: len(hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'")) == 2
+                )
+                hosts.execute("CREATE TABLE notes (id int) USING heap")
+                old_disk = hosts.standby.copy_disk()
+                hosts.execute("INSERT INTO notes VALUES (1)")
+                for node in (hosts.coordinator, hosts.standby, current_node):
+                    node.kill()
+        start_with_disk(hosts, hosts.standby, old_disk)
+        wait_until(
+            lambda: hosts.execute("SELECT 1", hosts.standby), ignored_errors=(psycopg.Error,)
+        )
+        refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
+        assert "did not get enough votes" in refusal.stderr
+
+
+def test_node_that_has_lost_its_vote_elects_no_detached_standby(tmp_path):
+    with ManualHosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        first_node, second_node = hosts.data_nodes
+        with hosts.standby.pause():
+            termination = "SELECT pg_terminate_backend(pid) FROM pg_stat_replication"
+            wait_until(lambda: not hosts.execute(termination))
+            second_node.kill()
+            hosts.run("detach-standby", hosts.coordinator)
+            hosts.run("start", second_node)
+            wait_for_balance(hosts)
+            first_node.destroy()
+            shutil.rmtree(first_node.data_directory)
+            hosts.run("start", first_node)
+            hosts.execute("INSERT INTO notes VALUES (1)")
+            hosts.coordinator.kill()
+        refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
+        assert refusal.returncode != 0
+        assert "is being promoted" not in hosts.standby.read_log()
+
+
+def restore_without_standby(hosts, backup):
+    nodes = [hosts.coordinator, *hosts.data_nodes]
+    for node in nodes:
+        node.destroy()
+        shutil.rmtree(node.data_directory.parent)
+    for run in [run_in_background(hosts.run, "restore", node, "--from", backup) for node in nodes]:
+        run.result()
+
+
+def test_rejected_partner_does_not_prevent_a_start(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
+        hosts.run("promote", hosts.standby)
+        hosts.standby.kill()
+        restore_without_standby(hosts, tmp_path / "backup")
+        hosts.run("stop", hosts.coordinator)
+        start_with_disk(hosts, hosts.standby)
+        rejections = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'old copy'"
+        wait_until(
+            lambda: hosts.execute(rejections, hosts.standby), ignored_errors=(psycopg.Error,)
+        )
+        # The partner publishes its rejection at its next tick.
+        wait_until(
+            lambda: "was replaced" not in hosts.run("start", hosts.coordinator, check=False).stderr
+        )
+        assert hosts.execute(NOTES) == []
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_restored_nodes_do_not_confirm_the_original_standby(tmp_path, is_restarted):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        hosts.start()
+        standby = hosts.standby
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
+        # The original's transaction ids and WAL position stay ahead of the restored ones.
+        hosts.execute("""
+            DO $$ BEGIN FOR id IN 1..10000 LOOP
+                BEGIN INSERT INTO notes VALUES (id); EXCEPTION WHEN OTHERS THEN RAISE; END;
+            END LOOP; END $$""")
+        for _ in range(4):
+            hosts.execute("SELECT pg_switch_wal(); INSERT INTO notes VALUES (0)")
+        hosts.execute(NOTES, standby)
+        with standby.pause():
+            restore_without_standby(hosts, tmp_path / "backup")
+            if is_restarted:
+                standby.kill()
+        if is_restarted:
+            start_with_disk(hosts, standby)
+        wait_until(lambda: hosts.execute("SELECT 1", standby), ignored_errors=(psycopg.Error,))
+        with pytest.raises(psycopg.OperationalError, match="may lack commits"):
+            hosts.execute(NOTES, standby)
+        refusal = hosts.run("promote", standby, "--timeout=3", check=False)
+        assert refusal.returncode != 0
+        assert "is being promoted" not in standby.read_log()
 
 
 def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_path):

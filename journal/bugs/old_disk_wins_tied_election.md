@@ -22,8 +22,8 @@
   the copy has received anything since that moment, so the promotion succeeds without the commit, even if
   the coordinator and B are only unreachable. The second behavior was given up, because it needs an operator
   anyway. Without the first, the loss of one data node would stop all writes.
-- **Not done:** If the standby's shard map already lacks B, A alone could confirm its disk. A standby does not
-  load the map before its promotion, which cannot be undone, so that case needs `--force` too.
+- **Not done:** If the standby's shard map already lacks B, A alone could confirm its disk. The election still
+  has two voters, so that case needs `--force` too.
 - **Test:** `test_old_disk_wins_no_tied_election` and
   `test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk` in `tests/test_old_coordinator_disks.py`.
   `test_commits_survive_the_repair_of_a_two_site_partition` has the second case, with the refusal and a forced promotion,

@@ -113,6 +113,8 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
     if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
     const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
     if (!status || status->state.role == SuccessionRole::kStandby) return PartnerState{};
+    // The data nodes have rejected the partner, for example as left over from before a restore.
+    if (status->history_state == mpp::HistoryState::kOutdated) return PartnerState{};
     return PartnerState{false, status->timeline, status->state.role == SuccessionRole::kAlone};
   } catch (const std::runtime_error&) {
     return std::nullopt;

@@ -14,10 +14,7 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "common/serialization.h"
-#include "coordinator/cluster/dispatcher/layout_file.h"
-#include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/control_state.h"
-#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -25,6 +22,7 @@
 #include "coordinator/succession/client_redirection.h"
 #include "coordinator/succession/partner_link.h"
 #include "coordinator/succession/read_confirmation.h"
+#include "coordinator/succession/replayed_cluster.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/succession/shared_status.h"
 #include "coordinator/succession/standby_limits.h"
@@ -45,6 +43,7 @@ extern "C" {
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
 #include "replication/syncrep.h"
+#include "replication/walreceiver.h"
 #include "storage/ipc.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
@@ -159,11 +158,6 @@ std::vector<std::optional<Reply>> list_replies(CandidateClient& client) {
   return replies;
 }
 
-bool has_objection(std::span<const std::optional<DiskCheckReply>> replies) {
-  return std::ranges::any_of(
-      replies, [](const auto& reply) { return reply && reply->is_requester_outdated; });
-}
-
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
 // The state follows the process's name, which is in parentheses.
@@ -226,49 +220,41 @@ void note_role_change(const SuccessionState& previous_state, OperatorCommand com
 }
 
 // Asks the data nodes whether they know a commit that this standby has not replayed.
-struct ReadCheck {
-  uint64_t round_number;
-  // Its replies are by node index.
+struct ReplayCheck {
+  ReplayedCluster cluster;
   std::unique_ptr<CandidateClient> client;
-  // Half of one of these sets stores each later commit, or an earlier change of the set.
-  std::array<std::set<NodeIndex>, 2> node_sets;
-  LoggedVotes votes;
 
-  // A node that has restarted since `record` may have a disk that lacks a commit, but is newer than
-  // `votes`. As in an election, it counts only if all nodes answer.
-  [[nodiscard]] bool is_confirmed(std::span<const std::optional<DiskCheckReply>> replies,
-                                  const ElectionRecord& record) const {
-    return std::ranges::all_of(node_sets, [&](const std::set<NodeIndex>& nodes) {
-      const bool have_all_answered =
-          std::ranges::all_of(nodes, [&](NodeIndex index) { return replies[index].has_value(); });
-      const auto is_consent = [&](NodeIndex index) {
-        const std::optional<DiskCheckReply>& reply = replies[index];
-        return reply && reply->cluster_id == votes.cluster_id && reply->node_index == index &&
-               reply->vote_number >= votes.vote_numbers[index] &&
-               (have_all_answered ||
-                std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
-      };
-      return 2 * std::ranges::count_if(nodes, is_consent) > std::ssize(nodes);
-    });
+  [[nodiscard]] bool has_objection(ReplayedCluster::Replies replies) const {
+    return std::ranges::any_of(replies,
+                               [&](const auto& reply) { return cluster.is_objection(reply); });
   }
 };
 
 // Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.
-std::optional<ReadCheck> start_read_check() {
-  const uint64_t round_number = begin_confirmation_round({});
+std::optional<ReplayCheck> start_replay_check() {
   const CommitProgress progress = read_replayed_progress();
-  call_postgres(StartTransactionCommand);
-  const std::optional<ClusterLayout> layout = read_replayed_layout();
-  const auto quorum_nodes = layout ? read_quorum_nodes(*layout) : std::set<NodeIndex>();
-  LoggedVotes votes = layout ? read_replayed_votes() : LoggedVotes();
-  call_postgres(CommitTransactionCommand);
-  if (!layout || read_replayed_progress() != progress) return std::nullopt;
-  std::vector<Voter> nodes;
-  for (const ClusterNode& node : layout->nodes) nodes.push_back({node.host, node.port});
-  return ReadCheck{round_number,
-                   start_requests(nodes, {.disk_progress = progress}),
-                   {quorum_nodes, list_nodes_with_replicas(layout->map)},
-                   std::move(votes)};
+  std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+  if (!cluster || read_replayed_progress() != progress) return std::nullopt;
+  auto client = start_requests(cluster->get_nodes(), {.disk_progress = progress});
+  return ReplayCheck{std::move(*cluster), std::move(client)};
+}
+
+// A voter may have lost its vote for the coordinator with its disk, or have been restored from a
+// backup. An attached standby has flushed every commit and epoch that a node knows.
+void correct_repeated_votes(const ElectionRecord& record,
+                            std::span<std::optional<VoteReply>> votes) {
+  const XLogRecPtr wal_end =
+      std::max(GetWalRcvFlushRecPtr(nullptr, nullptr), GetXLogReplayRecPtr(nullptr));
+  for (size_t index = 0; index < votes.size(); ++index) {
+    std::optional<VoteReply>& vote = votes[index];
+    if (!vote || vote->candidate != Candidate::kStandby) continue;
+    if (vote->commit_position > wal_end) {
+      vote->candidate = Candidate::kCoordinator;
+    } else if (vote->incarnation != record.voters[index].incarnation) {
+      const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+      if (cluster && !cluster->has_epoch(vote->epoch_id)) vote.reset();
+    }
+  }
 }
 
 class SuccessionWorker final : SuccessionEnvironment {
@@ -392,15 +378,31 @@ class SuccessionWorker final : SuccessionEnvironment {
       read_check_.reset();
     } else if (read_check_) {
       const auto replies = list_replies<DiskCheckReply>(*read_check_->client);
-      if (has_objection(replies)) {
+      if (read_check_->has_objection(replies)) {
         read_check_.reset();
-      } else if (read_check_->is_confirmed(replies, records.back())) {
-        report_no_later_commit(read_check_->round_number);
+      } else if (read_check_->cluster.is_read_confirmed(replies, records.back())) {
+        report_no_later_commit(read_round_number_);
         read_check_.reset();
       }
     } else if (!is_commit_position_recent()) {
-      read_check_ = start_read_check();
+      read_round_number_ = begin_confirmation_round({});
+      read_check_ = start_replay_check();
     }
+  }
+
+  // A promotion cannot be undone, and a majority of the voters need not include any node that
+  // stores commits. Returns whether the nodes that do have accepted this standby's unconfirmed
+  // disk.
+  bool poll_disk_acceptance() {
+    if (!promotion_check_) promotion_check_ = start_replay_check();
+    if (!promotion_check_) return false;
+    const auto replies = list_replies<DiskCheckReply>(*promotion_check_->client);
+    const bool is_accepted = promotion_check_->cluster.is_disk_accepted(replies);
+    if (is_accepted || ++promotion_check_tick_count_ * kTickInterval > 2 * kVoteTimeout) {
+      promotion_check_.reset();
+      promotion_check_tick_count_ = 0;
+    }
+    return is_accepted;
   }
 
   // Returns whether a voter has reported a commit that this server's disk lacks.
@@ -410,7 +412,9 @@ class SuccessionWorker final : SuccessionEnvironment {
           start_requests(state.records.empty() ? list_voters() : state.records.back().voters,
                          {.disk_progress = disk_progress_});
     }
-    return has_objection(list_replies<DiskCheckReply>(*disk_check_));
+    return std::ranges::any_of(list_replies<DiskCheckReply>(*disk_check_), [](const auto& reply) {
+      return reply && reply->is_requester_outdated;
+    });
   }
 
   // Returns false if this coordinator's disk is an old copy, and its standby has other WAL.
@@ -452,7 +456,10 @@ class SuccessionWorker final : SuccessionEnvironment {
       // The nodes learn positions of this run only after the standby has confirmed an id.
       progress.reset();
     }
-    if (std::exchange(disk_progress_, progress) != progress) elections_.clear();
+    if (std::exchange(disk_progress_, progress) == progress) return;
+    elections_.clear();
+    promotion_check_.reset();
+    is_disk_accepted_ = false;
   }
 
   void apply_state(const SuccessionState& state, bool is_in_recovery) {
@@ -491,8 +498,21 @@ class SuccessionWorker final : SuccessionEnvironment {
                                                       Candidate candidate) override {
     elections_.insert(previous_elections_.extract(record.id));
     std::unique_ptr<CandidateClient>& client = elections_[record.id];
-    if (!client) client = start_requests(record.voters, {record.id, candidate, disk_progress_});
-    return list_replies<VoteReply>(*client);
+    const bool is_in_recovery = RecoveryInProgress();
+    std::optional<CommitProgress> progress = disk_progress_;
+    if (is_in_recovery && disk_progress_ && !is_disk_accepted_) {
+      is_disk_accepted_ = poll_disk_acceptance();
+      if (is_disk_accepted_) {
+        client.reset();
+      } else {
+        // An empty disk gets no vote, but learns those for the coordinator.
+        progress = CommitProgress{};
+      }
+    }
+    if (!client) client = start_requests(record.voters, {record.id, candidate, progress});
+    auto votes = list_replies<VoteReply>(*client);
+    if (is_in_recovery) correct_repeated_votes(record, votes);
+    return votes;
   }
 
   bool has_standby_all_commits() override {
@@ -509,7 +529,11 @@ class SuccessionWorker final : SuccessionEnvironment {
   bool is_probing_voters_ = false;
   std::unique_ptr<CandidateClient> probe_;
   std::unique_ptr<CandidateClient> disk_check_;
-  std::optional<ReadCheck> read_check_;
+  std::optional<ReplayCheck> read_check_;
+  uint64_t read_round_number_ = 0;
+  std::optional<ReplayCheck> promotion_check_;
+  int promotion_check_tick_count_ = 0;
+  bool is_disk_accepted_ = false;
   std::optional<CommitProgress> disk_progress_ = read_start_progress();
   std::optional<uint64_t> first_partner_position_;
   // The token that this coordinator's standby last reported, or 0.

@@ -116,11 +116,12 @@ class NodeEngine final : public Engine {
     const auto [incarnation, vote_number, epoch] = store_.get_node_state();
     const CommitProgress progress{epoch.position, epoch.commit_position};
     if (vote_request.election_id == 0) {
-      return serialize(DiskCheckReply{has_old_disk(vote_request, progress), incarnation,
-                                      epoch.cluster_id, epoch.node_index, vote_number});
+      return serialize(DiskCheckReply{has_old_disk(vote_request, progress), epoch.epoch_id,
+                                      incarnation, epoch.cluster_id, epoch.node_index,
+                                      vote_number});
     }
     const Candidate candidate = cast_vote(kVoteFileName, vote_request, progress);
-    return serialize(VoteReply{candidate, incarnation});
+    return serialize(VoteReply{candidate, incarnation, epoch.epoch_id, epoch.commit_position});
   }
 
   const NodeIndex node_index_;

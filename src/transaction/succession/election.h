@@ -51,10 +51,15 @@ struct VoteReply {
   // The first candidate that asked this node.
   Candidate candidate = Candidate::kCoordinator;
   uint64_t incarnation = 0;
+  // The last of each that the node has seen.
+  uint64_t epoch_id = 0;
+  uint64_t commit_position = 0;
 };
 
 struct DiskCheckReply {
   bool is_requester_outdated = false;
+  // Positions are comparable only if the requester has this epoch.
+  uint64_t epoch_id = 0;
   // The other fields let the requester detect that the node's own disk may have lost a commit.
   uint64_t incarnation = 0;
   uint64_t cluster_id = 0;

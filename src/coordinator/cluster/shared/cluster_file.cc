@@ -1,6 +1,7 @@
 #include "coordinator/cluster/shared/cluster_file.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <numeric>
 
 #include "coordinator/cluster/shared/current_shard_map.h"
@@ -50,6 +51,13 @@ VotePage load_vote_page() {
   return result;
 }
 
+// Appends the page's epochs to `epochs`, which must have the capacity, and returns their end.
+Epoch* read_epochs(Page page, std::vector<Epoch>& epochs) {
+  auto* end = reinterpret_cast<Epoch*>(page + get_used_bytes(page));
+  epochs.insert(epochs.end(), reinterpret_cast<Epoch*>(PageGetContents(page)), end);
+  return end;
+}
+
 // Returns all epochs, including `new_epoch`. That gets the positions of `first_start`, unless an
 // earlier epoch has got them, and the server crashed before it removed their file.
 std::vector<Epoch> append_epoch(Epoch new_epoch, std::optional<CommitProgress> first_start) {
@@ -58,8 +66,7 @@ std::vector<Epoch> append_epoch(Epoch new_epoch, std::optional<CommitProgress> f
   for (BlockNumber block_number = 1; !is_appended; ++block_number) {
     epochs.reserve(epochs.size() + BLCKSZ / sizeof(Epoch));
     update_block(kClusterFileNumber, block_number, true, [&](Page page) {
-      auto* end = reinterpret_cast<Epoch*>(page + get_used_bytes(page));
-      epochs.insert(epochs.end(), reinterpret_cast<Epoch*>(PageGetContents(page)), end);
+      Epoch* end = read_epochs(page, epochs);
       is_appended = PageGetExactFreeSpace(page) >= sizeof(Epoch);
       if (!is_appended) return false;
       if (first_start && !epochs.empty() &&
@@ -153,11 +160,23 @@ void log_all_vote_numbers() {
   log_vote_numbers(node_indexes);
 }
 
-LoggedVotes read_replayed_votes() {
-  const VotePage page = load_vote_page();
-  LoggedVotes votes{page.cluster_id, {page.vote_numbers, page.vote_numbers + page.node_count}};
-  votes.vote_numbers.resize(kMaxNodeCount);
-  return votes;
+ReplayedHistory read_replayed_history() {
+  const VotePage votes = load_vote_page();
+  ReplayedHistory history{votes.cluster_id,
+                          {votes.vote_numbers, votes.vote_numbers + votes.node_count}};
+  history.vote_numbers.resize(kMaxNodeCount);
+  const size_t block_count =
+      std::filesystem::file_size(fmt::format("global/{}", kClusterFileNumber)) / BLCKSZ;
+  std::vector<Epoch> epochs;
+  epochs.reserve(block_count * BLCKSZ / sizeof(Epoch));
+  for (BlockNumber block_number = 1; block_number < block_count; ++block_number) {
+    update_block(kClusterFileNumber, block_number, false, [&](Page page) {
+      read_epochs(page, epochs);
+      return false;
+    });
+  }
+  for (const Epoch& epoch : epochs) history.epoch_ids.insert(epoch.id);
+  return history;
 }
 
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {

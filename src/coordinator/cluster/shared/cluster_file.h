@@ -4,6 +4,7 @@
 // vote number and the coordinator's epochs. Functions need a transaction and throw PostgresError.
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -47,14 +48,16 @@ void log_vote_numbers(std::span<const NodeIndex> node_indexes);
 
 void log_all_vote_numbers();
 
-struct LoggedVotes {
+struct ReplayedHistory {
   uint64_t cluster_id = 0;
   // By node index.
   std::vector<uint64_t> vote_numbers;
+  // Includes 0, which an empty disk presents.
+  std::set<uint64_t> epoch_ids = {0};
 };
 
 // For a standby. Precondition: it has replayed a layout.
-LoggedVotes read_replayed_votes();
+ReplayedHistory read_replayed_history();
 
 // Returns whether the node follows a standby that was promoted in this coordinator's place.
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state);
