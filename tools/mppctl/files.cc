@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -36,6 +37,17 @@ FileDescriptor::FileDescriptor(const fs::path& path, int flags, mode_t mode)
 
 FileDescriptor::~FileDescriptor() {
   if (descriptor_ >= 0) close(descriptor_);
+}
+
+FileAccessScope::FileAccessScope(std::optional<Account> account) {
+  if (!account) return;
+  setfsgid(account->group_id);
+  setfsuid(account->user_id);
+}
+
+FileAccessScope::~FileAccessScope() {
+  setfsuid(geteuid());
+  setfsgid(getegid());
 }
 
 namespace {

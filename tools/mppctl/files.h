@@ -42,6 +42,15 @@ struct Account {
   gid_t group_id = 0;
 };
 
+// Makes root's calling thread access files as `account`, if there is one, until the destructor.
+class FileAccessScope {
+ public:
+  explicit FileAccessScope(std::optional<Account> account);
+  FileAccessScope(const FileAccessScope&) = delete;
+  FileAccessScope& operator=(const FileAccessScope&) = delete;
+  ~FileAccessScope();
+};
+
 // `path` is for the error message.
 void write_all(const FileDescriptor& file, std::string_view content, const fs::path& path);
 

@@ -6,7 +6,6 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <pwd.h>
-#include <sys/fsuid.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -77,11 +76,8 @@ bool has_working_directory(pid_t pid, const fs::path& directory, std::error_code
   if (error == std::errc::permission_denied && geteuid() == 0) {
     // In a container, root lacks CAP_SYS_PTRACE, so this thread reads the link as the server's
     // user.
-    const int group_id = setfsgid(expected.st_gid);
-    const int user_id = setfsuid(expected.st_uid);
+    const FileAccessScope scope(Account{expected.st_uid, expected.st_gid});
     read_status(link.c_str(), actual);
-    setfsuid(user_id);
-    setfsgid(group_id);
   }
   return !error && actual.st_dev == expected.st_dev && actual.st_ino == expected.st_ino;
 }

@@ -5,11 +5,13 @@
 #include <libpq-fe.h>
 
 #include <algorithm>
+#include <list>
 #include <memory>
 
 #include "common/backup_and_standby.h"
 #include "mppctl/certificates.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/tablespace_copy.h"
 
 namespace mppctl {
 namespace {
@@ -151,22 +153,29 @@ void create_replica(const Server& replica, const NodeConfig& source, const std::
   const std::string slot_name = kSlotName + name_suffix;
   reset_replication_slot(replica, source, secret, slot_name);
   const CredentialDirectory staging(replica, secret, context.account);
-  const CommandResult result = run_command(
-      {.arguments = {context.runtime.server_prefix / "bin/pg_basebackup", "--pgdata=copy",
-                     "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password",
-                     "--sync-method=fsync", fmt::format("--slot={}", slot_name),
-                     "--dbname=" + make_replication_connection_string(source)},
-       .working_directory = staging.get_path(),
-       .account = context.account});
+  Command command{
+      .arguments = {context.runtime.server_prefix / "bin/pg_basebackup", "--pgdata=copy",
+                    "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password",
+                    "--sync-method=fsync", fmt::format("--slot={}", slot_name),
+                    "--dbname=" + make_replication_connection_string(source)},
+      .working_directory = staging.get_path(),
+      .account = context.account};
+  std::list<TablespaceCopy> tablespaces;
+  for (const fs::path& location : list_tablespace_locations(replica.get_data_directory()))
+    command.arguments.push_back(
+        tablespaces.emplace_back(location, context.account).format_mapping());
+  const CommandResult result = run_command(command);
   if (!result.is_success) {
     throw_error("could not copy node \"{}\" to node \"{}\":\n{}", source.name,
                 replica.get_node().name, result.output);
   }
+  for (const TablespaceCopy& tablespace : tablespaces) tablespace.check_location_is_not_shared();
   const fs::path copy = staging.get_path() / "copy";
   write_file(copy / kStandbySignalName, "", 0600, context.account);
   write_file(copy / mpp::kReplicaNameSuffixFileName, name_suffix, 0600, context.account);
   const fs::path target = fs::weakly_canonical(replica.get_data_directory());
   if (fs::exists(target)) fs::rename(target, staging.get_path() / "replaced");
+  for (const TablespaceCopy& tablespace : tablespaces) tablespace.install_files(copy);
   fs::rename(copy, target);
   sync_path(target.parent_path());
 }

@@ -18,6 +18,7 @@
 #include "mppctl/server_settings.h"
 #include "mppctl/standby.h"
 #include "mppctl/standby_wal.h"
+#include "mppctl/tablespace_copy.h"
 #include "mppctl/upgrade.h"
 
 namespace mppctl {
@@ -197,6 +198,16 @@ void keep_removed_nodes(const ClusterConfig& stored, const fs::path& directory,
   validate_config(config);
 }
 
+// A stored standby cannot be removed, so its failing copy would fail each later start.
+void check_added_standby(const ClusterConfig& config, const fs::path& directory) {
+  if (config.nodes[0].host != config.nodes.back().host) return;
+  const auto locations =
+      list_tablespace_locations(Server(config.nodes[0], directory).get_data_directory());
+  if (locations.empty()) return;
+  throw_error("a standby on the coordinator's machine would share its tablespace directory \"{}\"",
+              locations[0].string());
+}
+
 // The coordinator ignores a node list that a resize has replaced, unless this marks it as an edit.
 void mark_edited_nodes(const ClusterConfig& stored, const ClusterConfig& config,
                        const std::vector<Server>& servers, const LaunchContext& context) {
@@ -236,6 +247,7 @@ void start_cluster(const Options& options) {
     // Release 0.1.0 has no resize, so its stored description is current on every host.
     if (is_format_upgrade_pending(*stored, directory)) check_same_node_count(*stored, config);
     keep_removed_nodes(*stored, directory, config);
+    if (config.has_standby() && !stored->has_standby()) check_added_standby(config, directory);
   }
   const std::vector<Server> local_servers = select_servers(config, directory, {});
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
