@@ -202,6 +202,35 @@ def test_volatile_update_locks_a_heap_partition_last(connection):
     assert connection.execute(update).fetchall() == expected
 
 
+REVERSED_PARTITIONS = """
+    CREATE TABLE t (id int PRIMARY KEY, total bigint) PARTITION BY RANGE (id);
+    CREATE TABLE other PARTITION OF t DEFAULT;
+    CREATE TABLE middle PARTITION OF t FOR VALUES FROM (30) TO (60);
+    CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (30);
+    INSERT INTO t SELECT n, n FROM generate_series(1, 80) n"""
+
+
+@pytest.mark.parametrize("condition", ["id > (SELECT 0)", "id > (SELECT 40)", "id < (SELECT 20)"])
+def test_volatile_update_locks_pruned_partitions_in_order(connection, condition):
+    connection.execute(f"{VOLATILE_IDENTITY}; {REVERSED_PARTITIONS}")
+    # A bulk modification returns its rows in any order.
+    connection.execute("SET mpp.bulk_modification_rows = -1")
+    expected, actual = (
+        connection.execute(
+            f"UPDATE t SET total = {value} WHERE {condition} RETURNING id"
+        ).fetchall()
+        for value in ("0", "copy_value(total)")
+    )
+    assert actual == expected
+
+
+def test_sorted_partitions_are_pruned_again(oracle):
+    oracle.execute(f"{VOLATILE_IDENTITY}; {REVERSED_PARTITIONS}")
+    oracle.assert_same_result("""
+        SELECT * FROM unnest(ARRAY[0, 70, 25, NULL, 5, 55, -5, 40]) n, LATERAL (
+            SELECT id FROM t WHERE id BETWEEN n AND n + 10 AND copy_value(id) > 0 FOR UPDATE) s""")
+
+
 SERIES_UPDATE = "UPDATE counters SET total = 0 FROM generate_series(1, 800) n WHERE n = id"
 
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include <vector>
@@ -18,6 +19,7 @@
 
 extern "C" {
 #include "common/hashfn.h"
+#include "executor/execPartition.h"
 #include "executor/executor.h"
 #include "utils/datum.h"
 }
@@ -218,21 +220,51 @@ std::vector<ColumnNumber> trace_columns(PlanState* node, const std::vector<Colum
   return input_columns;
 }
 
-// Distributed partitions are locked in the order of their OIDs, and before the others. Pruning at
-// run time and asynchronous foreign scans rely on their positions.
+// Distributed partitions are locked in the order of their OIDs, and before the others. Puts those
+// that pruning has left in that order, at the indexes `as_valid_subplans`.
 void sort_partitions(AppendState* append) {
   const std::span children(append->appendplans, append->as_nplans);
-  const auto is_table_scan = [](PlanState* node) {
-    return is_unordered_scan(node) && as<ScanState>(node)->ss_currentRelation != nullptr;
-  };
-  // The branches of a UNION ALL keep their order.
-  if (!append->as_valid_subplans_identified || !is_table_append(*append) ||
-      append->as_nasyncplans > 0) {
-    return;
-  }
-  std::ranges::stable_sort(children, {}, [&](PlanState* node) {
-    return is_table_scan(node) ? as<ScanState>(node)->ss_currentRelation->rd_id : OID_MAX;
+  // Pruning refers to the order of the plan, which an earlier call may have changed.
+  std::ranges::sort(children, {}, [](PlanState* node) { return node->plan->plan_node_id; });
+  std::vector<int> indexes;
+  for (int index = -1; (index = bms_next_member(append->as_valid_subplans, index)) >= 0;)
+    indexes.push_back(index);
+  const auto get_child = [&](int index) -> PlanState*& { return children[index]; };
+  std::ranges::stable_sort(indexes | std::views::transform(get_child), {}, [](PlanState* node) {
+    Relation table = is_unordered_scan(node) ? as<ScanState>(node)->ss_currentRelation : nullptr;
+    return table != nullptr ? table->rd_id : OID_MAX;
   });
+}
+
+// The original functions of the Append nodes that prune at run time.
+absl::flat_hash_map<PlanState*, ExecProcNodeMtd> append_functions;
+
+// Ends an entry when its executor's memory is freed.
+struct AppendRegistration {
+  ~AppendRegistration() { append_functions.erase(node); }
+  PlanState* node;
+};
+
+// C-style code. Prunes as choose_next_subplan_locally() would.
+TupleTableSlot* read_pruned_append(PlanState* node) {
+  auto* append = castNode(AppendState, node);
+  if (!append->as_valid_subplans_identified) {
+    append->as_valid_subplans = ExecFindMatchingSubPlans(append->as_prune_state, false, nullptr);
+    append->as_valid_subplans_identified = true;
+    call_cpp([&] { sort_partitions(append); });
+  }
+  return append_functions[node](node);
+}
+
+void install_partition_order(AppendState* append) {
+  // The branches of a UNION ALL keep their order. Asynchronous foreign scans rely on their indexes.
+  if (append->as_nplans < 2 || !is_table_append(*append) || append->as_nasyncplans > 0) return;
+  if (append->as_valid_subplans_identified) return sort_partitions(append);
+  PlanState* node = &append->ps;
+  if (append_functions.contains(node)) return;
+  make_in_context<AppendRegistration>(node->state->es_query_cxt, node);
+  append_functions[node] = node->ExecProcNodeReal;
+  ExecSetExecProcNode(node, read_pruned_append);
 }
 
 // Passes the sorted scans at or below `node`, and whether all their rows are among those of the
@@ -274,7 +306,7 @@ void install_scan_order(PlanState* source, const std::vector<ColumnNumber>& key_
                                 trace_columns(source, key_columns));
     return ExecSetExecProcNode(source, [](PlanState* node) { return instances[node]->emit_row(); });
   }
-  if (IsA(source, AppendState)) sort_partitions(as<AppendState>(source));
+  if (IsA(source, AppendState)) install_partition_order(as<AppendState>(source));
   for (PlanState* child : IsA(source, CteScanState)
                               ? std::vector{as<CteScanState>(source)->cteplanstate}
                               : list_children(source)) {
