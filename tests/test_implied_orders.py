@@ -111,3 +111,37 @@ def test_cross_join_proposes_the_first_value_first(oracle, levels, row_count):
             INSERT INTO grants SELECT * FROM accounts, {levels} levels ON CONFLICT DO NOTHING"""
     )
     oracle.assert_same_result("SELECT level, count(*) FROM grants GROUP BY level")
+
+
+@pytest.mark.parametrize("limit", ["", "LIMIT 900"], ids=["all", "limit"])
+def test_matches_keep_the_order_of_a_lateral_subquery(oracle, limit):
+    query = f"SELECT id FROM events WHERE account_id = {{}} ORDER BY id DESC {limit}"
+    oracle.execute(
+        f"""
+        CREATE TABLE events AS SELECT n AS id, n % 20 AS account_id
+            FROM generate_series(1, 40000) n;
+        CREATE TABLE accounts AS SELECT n AS id, n % 3 AS parent_id FROM generate_series(1, 22) n;
+        CREATE TABLE latest (account_id int PRIMARY KEY, event_id int);
+        ANALYZE events, accounts;
+        CREATE FUNCTION list_events(int) RETURNS TABLE (id int) STABLE LANGUAGE sql
+            AS '{query.format("$1")}'
+        """
+    )
+    for join in [
+        ", list_events(a.id) e",
+        f", LATERAL ({query.format('a.id')}) e",
+        f" LEFT JOIN LATERAL ({query.format('a.id')}) e ON e.id % 3 = 0",
+        f" JOIN LATERAL ({query.format('a.parent_id')}) e ON true",
+    ]:
+        source = f"FROM accounts a{join}"
+        for statement in [
+            f"SELECT array_agg(e.id) {source} WHERE a.id = 3",
+            f"SELECT a.id, md5(array_agg(e.id)::text) {source} GROUP BY 1",
+            f"SELECT e.id {source} WHERE a.id = 3 LIMIT 1",
+            f"INSERT INTO latest SELECT a.id, e.id {source} ON CONFLICT DO NOTHING",
+            "DELETE FROM latest RETURNING *",
+        ]:
+            oracle.assert_same_result(statement)
+        oracle.assert_same_result(
+            f"SELECT e.id FROM (TABLE accounts ORDER BY id DESC) a{join}", is_ordered=True
+        )

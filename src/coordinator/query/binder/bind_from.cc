@@ -77,6 +77,31 @@ std::optional<OrderLevel> get_visible_order_level(const Query& query, PlanNode& 
   return query.hasSubLinks ? OrderLevel::kSources : OrderLevel::kSorts;
 }
 
+// Returns whether `node` has the rows of a sort, and may have more than one.
+bool has_sorted_rows(PlanNode& node) {
+  if (const auto* limit = get_operator<LimitOperator>(node)) {
+    return limit->row_limit != 1 && has_sorted_rows(node.children[0]);
+  }
+  return get_operator<FilterOperator>(node) || get_operator<ProjectOperator>(node)
+             ? has_sorted_rows(node.children[0])
+             : get_operator<SortOperator>(node) != nullptr;
+}
+
+// Returns the keys that keep the matches of each row of `left` together, and in the order of the
+// LATERAL subquery `right`, as PostgreSQL's nested loop does.
+std::vector<SortKey> get_match_order(PlanNode& left, PlanNode& right, const Scope& scope) {
+  const ColumnSet left_columns = get_available_columns(left);
+  std::vector<SortKey> order;
+  const auto append_left_column = [&](ColumnId column_id) {
+    if (left_columns.contains(column_id)) append_keys(order, {{column_id}});
+  };
+  visit_plan(right,
+             [&](PlanNode& part) { visit_column_references(part.operation, append_left_column); });
+  std::ranges::for_each(list_read_columns(scope.query->targetList, scope), append_left_column);
+  append_keys(order, get_output_order(right));
+  return order;
+}
+
 // The engine reads a PostgreSQL source to its end, whereas PostgreSQL evaluates a recursive CTE
 // only as far as `reader` needs. Returns whether a query could rely on that.
 bool may_be_unbounded(const CommonTableExpr& cte, const Scope& reader) {
@@ -134,11 +159,20 @@ PlanNode Binder::join_from_items(PlanNode left, PlanNode right, JoinOperator joi
   if (join.kind == JoinKind::kFull || !has_lateral_entry(right_item, scope)) {
     return make_node(std::move(join), std::move(left), std::move(right));
   }
+  const bool is_correlated = !get_operator<UnnestOperator>(right) && !is_self_contained(right);
   // The join may copy `left`, and the optimizer would not move WHERE into that copy.
-  if (!get_operator<UnnestOperator>(right) && !is_self_contained(right)) {
-    apply_restrictions(left, scope);
-  }
+  if (is_correlated) apply_restrictions(left, scope);
+  // A repeatable order includes this one.
+  const std::vector<SortKey> match_order =
+      is_correlated && !is_order_repeatable() && has_sorted_rows(right)
+          ? get_match_order(left, right, scope)
+          : std::vector<SortKey>{};
   join_dependent_plan(plan_, left, std::move(right), std::move(join));
+  if (!match_order.empty()) {
+    std::vector<SortKey> order = define_row_order(plan_, left, OrderLevel::kJoins);
+    append_keys(order, match_order);
+    restore_order(left, order);
+  }
   return left;
 }
 
