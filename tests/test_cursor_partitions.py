@@ -89,3 +89,27 @@ def test_loop_creates_a_partition(sales):
            END$$"""
     )
     sales.assert_same_result("TABLE sales_4")
+
+
+def test_cursor_is_repeated_after_its_view_is_dropped(oracle):
+    oracle.execute(
+        """CREATE TABLE items AS SELECT generate_series(1, 5) AS id;
+           CREATE VIEW sorted_items AS SELECT id FROM items ORDER BY id;
+           BEGIN;
+           DECLARE report NO SCROLL CURSOR FOR SELECT 1 / (5 - id) FROM sorted_items;
+           DROP VIEW sorted_items"""
+    )
+    oracle.assert_same_result("FETCH report")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scan keeps each leaf open")
+def test_partition_that_the_filter_of_a_view_excludes_can_be_dropped(oracle):
+    oracle.execute(
+        """CREATE TABLE items (id int, month int) PARTITION BY LIST (month);
+           CREATE TABLE items_1 PARTITION OF items FOR VALUES IN (1);
+           CREATE TABLE items_2 PARTITION OF items FOR VALUES IN (2);
+           CREATE VIEW all_items AS TABLE items;
+           BEGIN;
+           DECLARE report CURSOR FOR SELECT id FROM all_items WHERE month = 1"""
+    )
+    oracle.assert_same_result("DROP TABLE items_2")

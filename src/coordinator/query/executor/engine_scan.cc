@@ -67,13 +67,26 @@ std::optional<Error> run_speculatively(absl::FunctionRef<void()> function,
 
 BatchStore make_rescan_store() { return BatchStore(static_cast<size_t>(work_mem) * 1024); }
 
-// A table can be dropped once the scanned partitions are detached from it. Its privileges were
-// checked when the statement started. C-style code.
+// A view can be dropped while a cursor reads it, and so can a table once the scanned partitions are
+// detached from it. Their privileges were checked when the statement started. C-style code.
 void remove_dropped_permissions(PlannedStmt& statement) {
   foreach_node(RTEPermissionInfo, permission, statement.permInfos) {
     if (get_rel_relkind(permission->relid) != '\0') continue;
     statement.permInfos = foreach_delete_current(statement.permInfos, permission);
   }
+}
+
+// Returns a copy of `query` whose dropped views PostgreSQL's planner does not check.
+Query* skip_dropped_view_checks(const Query* query) {
+  Query* copy = call_postgres([&] { return copy_node(query); });
+  visit_descendants(copy, [](Node* node, Index) {
+    auto* entry = as<RangeTblEntry>(node);
+    if (IsA(node, RangeTblEntry) && entry->relkind == RELKIND_VIEW &&
+        call_postgres([&] { return get_rel_relkind(entry->relid); }) == '\0') {
+      entry->perminfoindex = 0;
+    }
+  });
+  return copy;
 }
 
 }  // namespace
@@ -449,7 +462,8 @@ PlannedStmt* EngineScan::plan_in_postgres(const Query* query) const {
       !are_partitions_changed_ && GetCurrentCommandId(false) == start_command_id_;
   PlannedStmt* statement = nullptr;
   context_.run_in_context([&] {
-    statement = plan_repetition(query, is_custom_plan ? executor.es_param_list_info : nullptr,
+    statement = plan_repetition(skip_dropped_view_checks(query),
+                                is_custom_plan ? executor.es_param_list_info : nullptr,
                                 *executor.es_plannedstmt);
   });
   return statement;
@@ -463,7 +477,7 @@ std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* qu
     saved_plans_.emplace(query, plan_in_postgres(query));
   }
   PlannedStmt* plan = saved_plans_.at(query);
-  if (are_partitions_changed_) call_postgres([&] { remove_dropped_permissions(*plan); });
+  call_postgres([&] { remove_dropped_permissions(*plan); });
   std::unique_ptr<PostgresStatement> statement;
   context_.run_in_context([&] {
     statement =
