@@ -86,6 +86,36 @@ def test_resumed_backup_waits_for_the_backend_of_a_killed_one(start_cluster):
         run_mppctl("verify-backup", "--from", name)
 
 
+def test_central_backup_is_resumed_on_the_nodes(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE ledger AS SELECT hashint4(generate_series(1, 300000))")
+    with tempfile.TemporaryDirectory() as name:
+        command = ("backup", "--dir", cluster.directory, "--to", name)
+        run_mppctl(*command)
+        shutil.move(f"{name}/manifest.json", f"{name}/unfinished_backup")
+        run_mppctl(*command, "--on-nodes")
+        run_mppctl("verify-backup", "--from", name)
+
+
+def test_backup_avoids_a_node_that_accepts_no_session(start_cluster, restored, tmp_path):
+    cluster = start_cluster(2, has_mirrors=True)
+    node = cluster.data_nodes[0]
+    rules_path = node.data_directory / "pg_hba.conf"
+    rules = rules_path.read_text()
+    session = cluster.connect(node)
+
+    def apply_rules(text):
+        load_time = session.execute("SELECT pg_conf_load_time()").fetchone()
+        rules_path.write_text(text)
+        session.execute("SELECT pg_reload_conf()")
+        wait_until(lambda: session.execute("SELECT pg_conf_load_time()").fetchone() != load_time)
+
+    apply_rules("host all all all reject\n")
+    run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+    apply_rules(rules)
+    run_mppctl("verify-backup", "--from", tmp_path / "backup")
+
+
 def test_standby_in_a_path_with_a_colon(restored):
     restored.start()
     restored.add_standby()

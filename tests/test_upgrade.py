@@ -247,13 +247,32 @@ def test_omitted_part_of_an_earlier_backup_is_found(upgraded, tmp_path, release)
     assert "is incomplete" in get_mppctl_error("verify-backup", "--from", tmp_path / "backup")
 
 
-@pytest.mark.previous_release
-def test_file_of_a_base_with_the_content_of_another_is_not_reused(upgraded):
+def create_segments_of_equal_size(upgraded):
     start_previous_release(upgraded, release="0.2.0")
     for sign, name in (("+", "credits"), ("-", "debits")):
         upgraded.execute(f"""
             CREATE TABLE {name} WITH (mpp.replicated = true)
                 AS SELECT {sign}hashint4(generate_series(1, 50000))""")
+
+
+@pytest.mark.previous_release
+def test_resumed_backup_keeps_no_file_with_the_content_of_another(upgraded, tmp_path):
+    create_segments_of_equal_size(upgraded)
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    upgraded.start()
+    backup = tmp_path / "backup"
+    run_mppctl("backup", "--dir", upgraded.directory, "--to", backup)
+    (backup / "manifest.json").rename(backup / "unfinished_backup")
+    damaged, intact = backup.glob("*/*/*.segment")
+    expected_bytes = damaged.read_bytes()
+    assert damaged.write_bytes(intact.read_bytes()) == len(expected_bytes)
+    run_mppctl("backup", "--dir", upgraded.directory, "--to", backup)
+    assert damaged.read_bytes() == expected_bytes
+
+
+@pytest.mark.previous_release
+def test_file_of_a_base_with_the_content_of_another_is_not_reused(upgraded):
+    create_segments_of_equal_size(upgraded)
     with tempfile.TemporaryDirectory() as directory:
         Path(directory).chmod(0o755)
         base = Path(directory) / "base"

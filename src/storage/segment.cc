@@ -244,6 +244,10 @@ std::string copy_checksum_to_file_name(std::string_view file_name, std::string_v
   return add_checksum_tag(file_name, find_checksum_tag(source_name));
 }
 
+bool has_checksum_in_file_name(std::string_view file_name) {
+  return !find_checksum_tag(file_name).empty();
+}
+
 void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage,
                          uint64_t expected_byte_count) {
   verify_segment(std::make_shared<SegmentSource>(

@@ -42,6 +42,7 @@ inline constexpr std::string_view kSegmentFileExtension = ".segment";
 std::string add_checksum_to_file_name(std::string_view file_name, std::string_view bytes);
 // The same with the checksum in `source_name`, if that has one.
 std::string copy_checksum_to_file_name(std::string_view file_name, std::string_view source_name);
+bool has_checksum_in_file_name(std::string_view file_name);
 
 // These two verify every byte of a segment, and throw Error(kDataCorrupted) or Error(kIoError). The
 // first reads the disk rather than the page cache, and holds one column in memory at a time.

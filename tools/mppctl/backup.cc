@@ -131,6 +131,14 @@ bool try_link_equal_file(const fs::path& path, const mpp::FileSummary& summary,
 
 // Writes one data node's part, on this machine or on the node's.
 struct PartWriter {
+  Connection& open_connection(const ClusterConfig& config) {
+    try {
+      return connection.emplace(connect_to_node(config, *node));
+    } catch (const std::runtime_error& error) {
+      throw PartError(node->name, error.what());
+    }
+  }
+
   // The backend of a killed backup may still be writing the records of its older snapshot to
   // `directory`. Ends that backend, and waits for its exit.
   void lock_part_directory() {
@@ -278,9 +286,16 @@ class Backup {
                     options_.is_backup_on_nodes};
     if (part.is_on_node) {
       // The node may see this directory too, and may run as another user.
+      const std::optional<Account> account = find_server_account();
+      // That user could not replace the files of an interrupted attempt without --on-nodes.
+      if (struct stat status; account && lstat(part.directory.c_str(), &status) == 0 &&
+                              S_ISDIR(status.st_mode) && status.st_uid == 0) {
+        for (const auto& entry : fs::directory_iterator(part.directory))
+          fs::remove_all(entry.path());
+      }
       fs::create_directory(part.directory);
       fs::permissions(part.directory, fs::perms::owner_all);
-      set_owner(part.directory, find_server_account());
+      set_owner(part.directory, account);
     }
     return part;
   }
@@ -325,8 +340,7 @@ class Backup {
       parts_.push_back(make_part_writer(name, shard_ids));
     for (const PartWriter& part : parts_) check_node_identity(coordinator_, *part.node);
     run_in_parallel(parts_.size(), [&](size_t index) {
-      Connection& node =
-          parts_[index].connection.emplace(connect_to_node(config_, *parts_[index].node));
+      Connection& node = parts_[index].open_connection(config_);
       // The coordinator knows only the engine's port.
       if (const NodeConfig& entry = *parts_[index].node;
           node.fetch_value("SHOW mpp.node_index") != std::to_string(entry.data_index)) {
@@ -368,6 +382,7 @@ class Backup {
         return try_take_consistent_point();
       } catch (const std::runtime_error& error) {
         if (attempt == kMaxPauseAttemptCount) {
+          if (dynamic_cast<const PartError*>(&error) != nullptr) throw;
           throw_error("could not take a consistent point in {} attempts: {}", attempt,
                       error.what());
         }

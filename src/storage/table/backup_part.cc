@@ -183,8 +183,11 @@ StoredFile store_part_file(const fs::path& part_directory, const fs::path& base_
   const fs::path path = part_directory / relative_path;
   bool is_reused = false;
   if (relative_path != kRestoredRecordsFileName) {
-    // A link may be from a base that the caller has rejected, or no longer uses.
-    if (fs::exists(path) && fs::hard_link_count(path) > 1) fs::remove(path);
+    // A link may be from a base that the caller has rejected, or no longer uses. Only the
+    // checksum in its name shows that a file has not been exchanged for another intact one.
+    if (fs::exists(path) &&
+        (fs::hard_link_count(path) > 1 || !has_checksum_in_file_name(path.filename().native())))
+      fs::remove(path);
     if (!base_directory.empty()) {
       // A file that the base lacks, or that cannot be linked, is copied.
       std::error_code ignored;
