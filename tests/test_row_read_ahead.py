@@ -525,8 +525,14 @@ ABORTED_MOVE = "BEGIN UPDATE t SET id = 100; PERFORM 1 / 0; EXCEPTION WHEN OTHER
             f"{ABORTED_MOVE}; SET mpp.bulk_modification_rows = 0; UPDATE t SET id = {new_id}"
             for new_id in (2, 3, 4)
         ),
+        pytest.param(
+            "SET mpp.bulk_modification_rows = -1; UPDATE t SET id = 2; UPDATE t SET id = 100",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a row gets a new origin in a new shard"
+            ),
+        ),
     ],
-    ids=["coordinator", "subtransaction", "nodes", "aborted_2", "aborted_3", "aborted_4"],
+    ids=["coordinator", "subtransaction", "nodes", "aborted_2", "aborted_3", "aborted_4", "shard"],
 )
 def test_recheck_finds_a_partition_move_among_other_changes(connect, function_body):
     assert_same_recheck(

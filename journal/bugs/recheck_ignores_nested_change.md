@@ -16,5 +16,6 @@
 - **Open:** The session does not learn which rows a bulk modification moves to another partition. The recheck treats
   those as updated by the statement: `FOR UPDATE` skips the row, as PostgreSQL does without the concurrent update, and a
   change gets 27000 instead of 40001. Counting every move of such a command would give a false 40001 for a move
-  between shards. A fix needs a second kind of move in the nodes' deletion records.
+  between shards. A fix needs a second kind of move in the nodes' deletion records. The same happens to a row
+  that moves to another shard first, because nothing links it to its versions there.
 - **Test:** `tests/test_row_read_ahead.py`.
