@@ -113,6 +113,7 @@ def test_commits_survive_the_repair_of_a_two_site_partition(hosts, is_standby_re
             if is_standby_restarted:
                 hosts.standby.kill()
             else:
+                hosts.wait_for_replay()
                 hosts.execute("TABLE notes", hosts.standby)
                 new_pauses.enter_context(hosts.standby.pause())
                 # The socket would otherwise deliver the WAL of the partition afterwards.

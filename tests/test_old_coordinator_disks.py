@@ -417,6 +417,7 @@ def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_pat
     with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
+        hosts.wait_for_replay()
         hosts.execute(NOTES, hosts.standby)
         for node in (hosts.coordinator, *hosts.data_nodes[2:]):
             node.kill()

@@ -21,13 +21,7 @@ def create_counters(hosts):
         ALTER TABLE counters SET (autovacuum_enabled = false);
         CREATE FUNCTION get_value() RETURNS int STABLE LANGUAGE plpgsql
             AS 'BEGIN RETURN min(value) FROM counters; END'""")
-    wait_for_replay(hosts)
-
-
-def wait_for_replay(hosts):
-    ((position,),) = hosts.execute("SELECT pg_current_wal_flush_lsn()")
-    query = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
-    wait_until(lambda: hosts.execute(query, hosts.standby))
+    hosts.wait_for_replay()
 
 
 @pytest.fixture(scope="module")
@@ -144,7 +138,7 @@ def test_snapshots_in_use_do_not_advance(hosts, reader):
 def test_statement_is_not_planned_with_an_old_catalog(hosts, reader, prepare):
     function = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int IMMUTABLE RETURN {}"
     hosts.execute(function.format(1))
-    wait_for_replay(hosts)
+    hosts.wait_for_replay()
     reader.execute("SET ROLE analyst")
 
     def read():
@@ -248,7 +242,7 @@ def test_table_of_a_new_schema_is_not_reported_as_missing(hosts, reader, is_in_p
 )
 def test_stalled_standby_gives_a_monitor_no_old_result(hosts, reader, setup, change, query):
     hosts.execute(setup)
-    wait_for_replay(hosts)
+    hosts.wait_for_replay()
     assert not fetch_value(reader, query, prepare=True)
     reader.execute("SET statement_timeout = '1500ms'")
     with hosts.standby.pause("startup"):
@@ -282,6 +276,7 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
         "SET SESSION AUTHORIZATION dropped",
         "SET default_text_search_config = 'public.newer_words'",
     ]
+    hosts.wait_for_replay()
     hosts.execute("TABLE counters", hosts.standby)
 
     def get_sqlstate(statement):
@@ -304,6 +299,7 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
 
 def test_stalled_standby_refuses_a_dropped_role(hosts, reader):
     hosts.execute("CREATE ROLE former")
+    hosts.wait_for_replay()
     reader.execute("TABLE counters; SET statement_timeout = '1500ms'")
     with hosts.standby.pause("startup"):
         hosts.execute("DROP ROLE former")
@@ -314,6 +310,7 @@ def test_stalled_standby_refuses_a_dropped_role(hosts, reader):
 @pytest.mark.parametrize("change", ["DROP ROLE newer_role", "REVOKE newer_role FROM analyst"])
 def test_role_that_is_set_beside_an_exported_snapshot_is_checked_later(hosts, reader, change):
     hosts.execute("CREATE ROLE newer_role IN ROLE pg_read_all_data ROLE analyst")
+    hosts.wait_for_replay()
     with hosts.connect(hosts.standby) as worker:
         worker.execute("TABLE counters; SET SESSION AUTHORIZATION analyst")
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()")
@@ -321,7 +318,7 @@ def test_role_that_is_set_beside_an_exported_snapshot_is_checked_later(hosts, re
             hosts.execute(change)
             worker.execute("SET ROLE newer_role")
             reader.execute("COMMIT")
-        wait_for_replay(hosts)
+        hosts.wait_for_replay()
         for _ in range(2):
             with pytest.raises(psycopg.errors.InsufficientPrivilege, match="dropped or revoked"):
                 worker.execute(VALUE)

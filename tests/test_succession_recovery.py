@@ -22,12 +22,6 @@ def hosts(tmp_path):
         yield hosts
 
 
-def wait_for_replay(hosts):
-    ((position,),) = hosts.execute("SELECT pg_current_wal_flush_lsn()")
-    query = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
-    wait_until(lambda: hosts.execute(query, hosts.standby))
-
-
 def swap_roles(hosts):
     hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
 
@@ -77,7 +71,7 @@ def test_standby_that_crashed_in_its_promotion_starts(hosts):
 def test_query_on_the_standby_does_not_delay_the_promotion(hosts):
     hosts.set_setting("max_standby_streaming_delay", "-1")
     hosts.set_setting("max_standby_archive_delay", "-1")
-    wait_for_replay(hosts)
+    hosts.wait_for_replay()
     with closing(hosts.connect(hosts.standby)) as reader:
         reader.execute("BEGIN; TABLE notes")
         hosts.execute("ALTER TABLE notes ADD COLUMN body text")
@@ -91,7 +85,7 @@ def crash_after_checkpoint_with_savepoints(hosts):
     with closing(hosts.connect()) as loader:
         loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
         hosts.execute("CHECKPOINT")
-        wait_for_replay(hosts)
+        hosts.wait_for_replay()
         hosts.execute("CHECKPOINT", hosts.standby)
         hosts.coordinator.kill()
         hosts.standby.kill()

@@ -110,6 +110,12 @@ class Hosts:
             ignored_errors=(psycopg.Error,),
         )
 
+    def wait_for_replay(self) -> None:
+        """Until the standby has replayed a change of the catalog, a query there can raise 40001."""
+        ((position,),) = self.execute("SELECT pg_current_wal_flush_lsn()")
+        query = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
+        wait_until(lambda: self.execute(query, self.standby))
+
     def replace_stopped_standby(self) -> None:
         if not self.standby.get_pid():
             self.run("attach-standby", self.standby)
