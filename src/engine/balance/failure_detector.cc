@@ -164,15 +164,22 @@ std::vector<NodeIndex> FailureDetector::list_reporting_peers(NodeIndex node_inde
 
 // Computes a greedy vertex cover of the broken links between the nodes that are still in use.
 void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons) {
-  const auto is_used = [&](size_t index) {
-    return index < nodes_.size() && nodes_[index].input.is_up &&
-           reasons[index] == AvoidanceReason::kNone;
+  const auto is_up = [&](size_t index) {
+    return index < nodes_.size() && nodes_[index].input.is_up;
   };
   std::vector<std::vector<size_t>> broken_links(nodes_.size());
+  // Broken links with an end that is avoided for another reason. They count in the priority, or a
+  // late probe would change the avoided side after the controller has removed its replicas.
+  std::vector<size_t> covered_link_counts(nodes_.size());
   for (Node& node : nodes_) node.has_overdue_link = false;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     for (const NodeIndex peer : nodes_[index].unreachable_peers) {
-      if (!is_used(index) || !is_used(peer) || peer == index) continue;
+      if (!is_up(index) || !is_up(peer) || peer == index) continue;
+      if (reasons[index] != AvoidanceReason::kNone || reasons[peer] != AvoidanceReason::kNone) {
+        ++covered_link_counts[index];
+        ++covered_link_counts[peer];
+        continue;
+      }
       const double down_time = std::max(nodes_[index].down_time, nodes_[peer].down_time);
       if (nodes_[index].peer_report_time >= down_time + kPeerConnectionTime)
         nodes_[index].has_overdue_link = nodes_[peer].has_overdue_link = true;
@@ -181,9 +188,10 @@ void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reas
     }
   }
   const auto get_priority = [&](const std::vector<size_t>& links) {
-    const Node& node = nodes_[&links - broken_links.data()];
-    return std::tuple(!links.empty(), !node.input.is_irreplaceable, links.size(),
-                      node.partition_time.has_value());
+    const size_t index = &links - broken_links.data();
+    const Node& node = nodes_[index];
+    return std::tuple(!links.empty(), !node.input.is_irreplaceable,
+                      links.size() + covered_link_counts[index], node.partition_time.has_value());
   };
   while (true) {
     const auto links = std::ranges::max_element(broken_links, {}, get_priority);

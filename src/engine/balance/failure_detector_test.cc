@@ -152,5 +152,21 @@ TEST_F(FailureDetectorTest, OneEndOfEachBrokenLinkIsAvoided) {
   EXPECT_EQ(advance_time(1), Reasons());
 }
 
+TEST_F(FailureDetectorTest, SilentNodeDoesNotChangeTheAvoidedSideOfAPartition) {
+  advance_time(5);
+  nodes_[0].reply.unreachable_peers = nodes_[1].reply.unreachable_peers = {2, 3};
+  nodes_[2].reply.unreachable_peers = nodes_[3].reply.unreachable_peers = {0, 1};
+  const Reasons avoided_side = {{0, kPartitioned}, {1, kPartitioned}};
+  ASSERT_EQ(advance_time(1), avoided_side);
+  for (NodeIndex index = 0; index < 4; ++index) {
+    Reasons expected = avoided_side;
+    expected[index] = kSilent;
+    nodes_[index].latency = 100;
+    EXPECT_EQ(advance_time(1), expected);
+    nodes_[index].latency = 0;
+    EXPECT_EQ(advance_time(1), avoided_side);
+  }
+}
+
 }  // namespace
 }  // namespace mpp
