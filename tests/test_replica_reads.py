@@ -48,7 +48,9 @@ def start_relayed_cluster(start_cluster, settings):
 
 @pytest.fixture(scope="module")
 def relayed_cluster(start_module_cluster):
-    yield from start_relayed_cluster(start_module_cluster, SETTINGS)
+    # A node whose link a test has slowed for 4 s would be evicted, and have no replica in the next.
+    settings = {**SETTINGS, "mpp.slow_flush_latency": 0}
+    yield from start_relayed_cluster(start_module_cluster, settings)
 
 
 @pytest.fixture

@@ -22,7 +22,9 @@ class PortReservation:
                     for port in range(self.first_port, self.first_port + port_count):
                         lock = locks.enter_context(socket.socket(socket.AF_UNIX))
                         lock.bind(f"\0pg_mpp_test_port_{port}")
-                        socket.create_server(("127.0.0.1", port)).close()
+                        # An interrupted run may have left a server on any address of `Hosts`.
+                        for host_number in range(1, 10):
+                            socket.create_server((f"127.0.0.{host_number}", port)).close()
                 except OSError:
                     continue
                 self._locks = locks.pop_all()
