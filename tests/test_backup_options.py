@@ -57,6 +57,23 @@ def test_repeated_restore_creates_empty_cluster(start_cluster, restored, tmp_pat
         assert f'node "{node.name}" is missing or empty' in get_mppctl_error(*command)
 
 
+def test_restore_is_repeated_after_an_interrupted_recovery(start_cluster, restored, tmp_path):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE notes AS SELECT 7 AS id")
+    backup = tmp_path / "backup"
+    run_mppctl("backup", "--dir", cluster.directory, "--to", backup)
+    command = ("restore", "--from", backup, "--dir", restored.directory, "--port", restored.port)
+    assert "rejects the settings" in get_mppctl_error(*command, "--set=work_mem=invalid")
+    # The recovery lists this directory after it has renamed the label, and before the replay.
+    directory = restored.coordinator.data_directory
+    (directory / "base/1").chmod(0o300)
+    assert "did not start" in get_mppctl_error(*command)
+    assert (directory / "backup_label.old").exists()
+    (directory / "base/1").chmod(0o700)
+    run_mppctl(*command)
+    assert restored.execute("TABLE notes") == [(7,)]
+
+
 def test_in_place_tablespace_is_restored(start_cluster, restored, tmp_path):
     cluster = start_cluster(1)
     session = cluster.connect()

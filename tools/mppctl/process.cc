@@ -175,8 +175,9 @@ std::vector<pid_t> find_processes(std::string_view program, const fs::path& work
   std::vector<pid_t> pids = list_numeric_entries("/proc");
   std::erase_if(pids, [&](pid_t pid) {
     std::error_code error;
-    return !has_working_directory(pid, working_directory, error) ||
-           !get_process_state(pid, program);
+    // The name comes first, because the directory of another program may be on a hung mount.
+    return !get_process_state(pid, program) ||
+           !has_working_directory(pid, working_directory, error);
   });
   return pids;
 }

@@ -10,11 +10,32 @@
 #include <csignal>
 #include <cstring>
 
+#include "mppctl/replication.h"
+
 namespace mppctl {
 namespace {
 
 constexpr char kLockFileName[] = "postmaster.pid";
 constexpr size_t kLockFileStateLine = 7;
+
+// PostgreSQL renames the label when it begins to recover a copy. If that recovery is interrupted,
+// only a standby can finish it without the label.
+void restore_backup_label(const fs::path& data_directory, const LaunchContext& context) {
+  const fs::path label_path = data_directory / "backup_label";
+  const fs::path renamed_path = data_directory / "backup_label.old";
+  if (!fs::exists(renamed_path) || fs::exists(label_path) ||
+      fs::exists(data_directory / kStandbySignalName))
+    return;
+  Command command = context.make_command("pg_controldata", data_directory, {});
+  command.arguments.insert(command.arguments.begin(),
+                           {"/bin/sh", "-c", "LC_ALL=C exec \"$@\"", "sh"});
+  const std::string output = run_command(command).output;
+  for (const std::string_view line : absl::StrSplit(output, '\n')) {
+    if (!line.starts_with("End-of-backup record required:") || !line.ends_with(" yes")) continue;
+    fs::rename(renamed_path, label_path);
+    sync_path(data_directory);
+  }
+}
 
 }  // namespace
 
@@ -102,6 +123,7 @@ void Server::start(const LaunchContext& context) const {
     }
     if (child_pid == 0 && !status.pid) {
       clean_up_after_crash(context.deadline);
+      restore_backup_label(data_directory_, context);
       log_offset = fs::file_size(log_path_);
       Command command = context.make_command(kServerProgramName, data_directory_, {});
       command.lock = nullptr;
