@@ -107,8 +107,9 @@ def test_old_coordinator_disk(cluster, tmp_path, is_restarted):
     cluster.execute(DEPOSIT)
     with replace_disk(cluster, cluster.coordinator, old_disk):
         assert_refused(cluster, "the coordinator's disk is an old copy")
-        # Using up transaction ids must not let the copy catch up.
-        cluster.execute(
+        # Using up transaction ids must not let the copy catch up. A read of the catalog can
+        # write WAL for hint bits, after which a synchronous commit would be refused.
+        cluster.connect(options="-c synchronous_commit=local").execute(
             "DO $$ BEGIN FOR i IN 1..999 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"
         )
         cluster.stop(cluster.coordinator)
