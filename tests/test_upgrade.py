@@ -317,6 +317,19 @@ def test_upgrade_makes_a_referenced_table_logged(upgraded, release, method):
 
 
 @pytest.mark.previous_release
+def test_table_that_cannot_become_logged_does_not_block_the_upgrade(upgraded):
+    start_previous_release(upgraded, release="0.2.0")
+    upgraded.execute("""
+        CREATE UNLOGGED TABLE kinds (id int PRIMARY KEY);
+        CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY REFERENCES kinds) USING heap;
+        CREATE UNLOGGED TABLE child (id int REFERENCES lookup);
+        CREATE PUBLICATION feed FOR ALL TABLES; INSERT INTO kinds VALUES (1)""")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    assert "stays unlogged" in run_mppctl("start", "--dir", upgraded.directory).stderr
+    assert upgraded.execute("TABLE kinds") == [(1,)]
+
+
+@pytest.mark.previous_release
 def test_mirror_replaces_a_disk_that_is_lost_after_the_stop(upgraded):
     start_previous_release(upgraded, "--mirrors")
     store_tables(upgraded)

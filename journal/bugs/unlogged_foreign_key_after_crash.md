@@ -18,5 +18,7 @@
   script now runs the same conversion for each such key, which costs a copy of the referenced tables and their WAL.
   That alone failed the upgrade from 0.1.0 if the heap table references a distributed one in turn, whose conversion
   needs the data nodes. `mppctl` therefore converts such a database once they are usable.
+  The review of that fix found that a publication of all tables then failed every start. A permanent error now leaves
+  the table unlogged, with a warning (`test_table_that_cannot_become_logged_does_not_block_the_upgrade`).
   `test_upgrade_makes_a_referenced_table_logged` in `tests/test_upgrade.py` shows it.
 - **Test:** `tests/test_hidden_rewrites.py`.

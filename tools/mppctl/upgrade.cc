@@ -79,20 +79,29 @@ constexpr char kSequenceRepairStatement[] = R"(
   END $$)";
 
 // Converts the tables that the update script has skipped. Fails while a distributed one among them
-// cannot be read.
+// cannot be read. A permanent error, as for a table that a publication would include, must not
+// block the upgrade.
 constexpr char kForeignKeyRepairStatement[] = R"(
   DO $$
   DECLARE
     constraint_oid oid;
     is_pending boolean;
   BEGIN
+    SET LOCAL client_min_messages = warning;
     FOR constraint_oid IN
       SELECT pg_constraint.oid FROM pg_constraint JOIN pg_class ON pg_class.oid = confrelid
       WHERE contype = 'f' AND relpersistence = 'u' AND current_setting('mpp.role') = 'coordinator'
     LOOP
       SELECT is_upgrade_pending INTO STRICT is_pending FROM mpp.balance;
       EXIT WHEN is_pending;
-      PERFORM mpp.make_referenced_table_logged(constraint_oid);
+      BEGIN
+        PERFORM mpp.make_referenced_table_logged(constraint_oid);
+      EXCEPTION
+        WHEN connection_exception OR transaction_rollback OR operator_intervention THEN RAISE;
+        WHEN OTHERS THEN
+          RAISE WARNING 'referenced table % in database "%" stays unlogged: %',
+            (SELECT confrelid::regclass FROM pg_constraint WHERE oid = constraint_oid), current_database(), SQLERRM;
+      END;
     END LOOP;
   END $$)";
 

@@ -266,12 +266,3 @@ std::vector<Oid> list_foreign_key_constraints(Relation table) {
 }
 
 }  // namespace mpp
-
-extern "C" {
-
-PG_FUNCTION_INFO_V1(mpp_make_referenced_table_logged);
-Datum mpp_make_referenced_table_logged(PG_FUNCTION_ARGS) {
-  mpp::call_cpp([&] { mpp::make_referenced_table_logged(PG_GETARG_OID(0)); });
-  PG_RETURN_VOID();
-}
-}

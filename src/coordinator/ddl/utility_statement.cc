@@ -324,3 +324,15 @@ void register_placement_label_provider() {
 }
 
 }  // namespace mpp
+
+extern "C" {
+
+// An enclosing DO block would otherwise repeat a conversion whose error it has caught.
+PG_FUNCTION_INFO_V1(mpp_make_referenced_table_logged);
+Datum mpp_make_referenced_table_logged(PG_FUNCTION_ARGS) {
+  mpp::call_cpp([&] {
+    mpp::run_outside_statement([&] { mpp::make_referenced_table_logged(PG_GETARG_OID(0)); });
+  });
+  PG_RETURN_VOID();
+}
+}

@@ -34,10 +34,24 @@ END $$;
 CREATE FUNCTION mpp.make_referenced_table_logged(constraint_oid oid) RETURNS void
 AS 'MODULE_PATHNAME', 'mpp_make_referenced_table_logged' LANGUAGE C STRICT;
 REVOKE EXECUTE ON FUNCTION mpp.make_referenced_table_logged FROM PUBLIC;
-WITH keys AS (
-    SELECT pg_constraint.oid, source.relam AS source_method, target.relam AS target_method
-    FROM pg_constraint JOIN pg_class source ON source.oid = conrelid JOIN pg_class target ON target.oid = confrelid
-    WHERE contype = 'f' AND target.relpersistence = 'u')
-SELECT mpp.make_referenced_table_logged(oid) FROM keys
-WHERE NOT EXISTS (SELECT FROM keys JOIN pg_am ON pg_am.oid = target_method
-                  WHERE amname = 'mpp' AND source_method <> target_method);
+DO $$
+DECLARE
+    key record;
+BEGIN
+    FOR key IN
+        WITH keys AS (
+            SELECT pg_constraint.oid, confrelid, source.relam AS source_method, target.relam AS target_method
+            FROM pg_constraint
+            JOIN pg_class source ON source.oid = conrelid JOIN pg_class target ON target.oid = confrelid
+            WHERE contype = 'f' AND target.relpersistence = 'u')
+        SELECT * FROM keys
+        WHERE NOT EXISTS (SELECT FROM keys JOIN pg_am ON pg_am.oid = target_method
+                          WHERE amname = 'mpp' AND source_method <> target_method)
+    LOOP
+        BEGIN
+            PERFORM mpp.make_referenced_table_logged(key.oid);
+        EXCEPTION WHEN OTHERS THEN
+            RAISE WARNING 'referenced table % stays unlogged: %', key.confrelid::regclass, SQLERRM;
+        END;
+    END LOOP;
+END $$;
