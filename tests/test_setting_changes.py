@@ -66,11 +66,20 @@ def test_condition_follows_a_setting_that_a_trigger_changes(orders):
     orders.assert_same_result(f"UPDATE orders SET cost = {BUDGET} WHERE id < 9 RETURNING cost")
 
 
-def test_other_volatile_function_leaves_the_condition_on_the_nodes(orders):
+@pytest.mark.parametrize(
+    "command",
+    [
+        "UPDATE payments SET cost = 0",
+        "EXECUTE 'UPDATE payments' || ' SET cost = 0'",
+        "PERFORM set_config('app.is_dirty', 'on', true)",
+        "SET LOCAL lock_timeout = '5s'",
+    ],
+)
+def test_other_volatile_function_leaves_the_condition_on_the_nodes(orders, command):
     orders.execute(
-        """CREATE FUNCTION clear_payments() RETURNS void LANGUAGE plpgsql
-               AS 'BEGIN UPDATE payments SET cost = 0; END';
-           SET app.budget = 10"""
+        f"""CREATE FUNCTION run_command() RETURNS void LANGUAGE plpgsql AS $$BEGIN {command}; END$$;
+            SET app.budget = 10"""
     )
-    plan = orders.mpp.execute(f"EXPLAIN SELECT clear_payments() FROM orders WHERE cost < {BUDGET}")
+    condition = f"cost < {BUDGET} AND to_timestamp(cost) < now() - interval '1 day'"
+    plan = orders.mpp.execute(f"EXPLAIN SELECT run_command() FROM orders WHERE {condition}")
     assert "MppQuery" in str(plan.fetchall())

@@ -16,9 +16,11 @@
 - **Subqueries:** Deferring a correlated subquery would run it on the coordinator for each row of every such cursor.
   The engine therefore returns both the column and its operands. Each fetch compares the role and the session's
   settings with those of the first. Only if they differ does PostgreSQL compute the column from the operands.
-- **Uncorrelated subqueries:** PostgreSQL keeps their first result, so a first version that ran the whole column again
-  after each change had new wrong values. If such a subquery may read a setting, the column's plan now runs from the first
-  row until all its subplans have started, and lasts as long as the cursor. Restoring the old settings later was
-  rejected: a custom setting cannot become undefined again.
-- **Cost:** After a change, up to one scan for each row. The subquery of the last item runs once more, on the coordinator.
-- **Test:** `tests/test_cursor_settings.py`.
+- **Cost:** After a change of a setting that the column may read, up to one scan for each row.
+- **Open:** A whole column keeps its settings if it has an uncorrelated subquery that may read one, or both a subquery and
+  a volatile or set-returning function. PostgreSQL keeps only the subquery's result.
+- **Tried:** Running such a column again gave the subquery the new settings, a new wrong value. Running its plan from the
+  first row until all subplans had started was exact, but moved ordinary reports to the coordinator without any SET:
+  over 10 s instead of 0.1 s. The old settings cannot be restored, because a custom one cannot become undefined again.
+- **Test:** `tests/test_cursor_settings.py`, with the expected failure
+  `test_column_with_an_uncorrelated_subquery_follows_a_changed_setting`.

@@ -114,6 +114,8 @@ int append_result_column(const Operand& operand) {
     Query* reader = level->reader->query;
     int index = level->entry_index;
     if (reader->setOperations != nullptr) {
+      // An existing column of a branch has the same number in the set operation.
+      if (level == operand.level && operand.column_number != 0) continue;
       index = append_union_column(reader, reader->setOperations, index, value);
     }
     Node* column = make_column_reference(index, number, value);
@@ -316,7 +318,8 @@ class ColumnExpansion {
   // Returns a SubLink; see DeferredColumns. The engine still computes the column.
   Node* expand_subquery_column(const QueryLevel& level, Node* expression, int number) {
     const SettingReads reads = find_setting_reads(expression, level.query);
-    if (!reads.is_in_each_row) return nullptr;
+    // Running a cached subquery again would give it the new settings.
+    if (!reads.is_in_each_row || reads.is_in_cached_subquery) return nullptr;
     RowValues values;
     Query* query = call_postgres([&] {
       Query* result = makeNode(Query);
@@ -350,7 +353,6 @@ class ColumnExpansion {
     return call_postgres([&] {
       SubLink* sublink = makeNode(SubLink);
       sublink->subLinkType = EXPR_SUBLINK;
-      sublink->subLinkId = reads.is_in_cached_subquery ? 1 : 0;
       sublink->testexpr = as_node(arguments);
       sublink->subselect = as_node(query);
       return as_node(sublink);

@@ -65,6 +65,12 @@ std::optional<Error> run_speculatively(absl::FunctionRef<void()> function,
   }
 }
 
+bool reads_cte(Node* tree) {
+  return has_descendant(tree, [](Node* node, Index) {
+    return IsA(node, RangeTblEntry) && as<RangeTblEntry>(node)->rtekind == RTE_CTE;
+  });
+}
+
 BatchStore make_rescan_store() { return BatchStore(static_cast<size_t>(work_mem) * 1024); }
 
 // A view can be dropped while a cursor reads it, and so can a table once the scanned partitions are
@@ -550,7 +556,8 @@ bool EngineScan::may_skip_source_rows() const {
   if (!has_speculative_errors_ || (destination_ && !destination_->is_repeatable())) return false;
   return (may_stop_early_ && !destination_) ||
          has_descendant(get_field<Query>(query_fields_, kQueryField), [](Node* node, Index) {
-           return IsA(node, SubLink) || (IsA(node, Query) && can_stop_early(*as<Query>(node)));
+           return (IsA(node, SubLink) || (IsA(node, Query) && can_stop_early(*as<Query>(node)))) &&
+                  reads_cte(node);
          });
 }
 
@@ -722,9 +729,7 @@ void EngineScan::restart(bool have_parameters_changed) {
   next_batch_index_ = 0;
   have_parameters_changed &= query_fields_ == NIL;
   have_parameters_changed_ |= have_parameters_changed;
-  if (std::exchange(are_rows_expired_, false) || have_parameters_changed || !stored_batches_) {
-    discard_rows();
-  }
+  if (have_parameters_changed || !stored_batches_) discard_rows();
 }
 
 void EngineScan::finish() {
@@ -747,12 +752,6 @@ const BoundQuery& EngineScan::get_explained_query() {
 
 QueryDesc* EngineScan::get_postgres_query(uint32_t source_index) const {
   return postgres_statements_[bound_.postgres_source_indexes[source_index]]->get_query_descriptor();
-}
-
-void expire_stored_rows(const EState* executor) {
-  for (const auto& [key, scan] : scans_by_node) {
-    if (key.first == executor) scan->expire_rows();
-  }
 }
 
 void prepare_scans_for_ddl(Node* statement) {

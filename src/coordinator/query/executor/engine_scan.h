@@ -88,8 +88,6 @@ class EngineScan {
   // false, and keeps none, if that count would not stay positive. Precondition: no row was fetched.
   bool prefetch_rows(int64_t& remaining_row_count);
   void restart(bool have_parameters_changed);
-  // Makes the next restart() discard the stored rows.
-  void expire_rows() { are_rows_expired_ = true; }
   // Called before a table that the statement reads is attached or detached. The binder could not
   // map its columns afterwards, so any later run uses PostgreSQL's plan of this moment.
   void save_postgres_plans();
@@ -232,7 +230,6 @@ class EngineScan {
   bool have_parameters_changed_ = false;
   // All batches so far, if they may be read again.
   std::optional<BatchStore> stored_batches_;
-  bool are_rows_expired_ = false;
   bool is_key_read_ = false;
 };
 
@@ -240,8 +237,6 @@ class EngineScan {
 EngineScan* find_engine_scan(PlanState* node);
 // Calls start_fetch() for the scans below `node` whose rows reach it one by one. C-style code.
 void start_cursor_fetch(PlanState* node, bool defers_columns);
-// Calls expire_rows() for the scans of `executor`.
-void expire_stored_rows(const EState* executor);
 // Calls save_postgres_plans() for the scans that the utility `statement` affects. C-style code.
 void prepare_scans_for_ddl(Node* statement);
 

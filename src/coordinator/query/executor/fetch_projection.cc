@@ -4,7 +4,6 @@
 #include <span>
 
 #include "coordinator/query/binder/constant_folder.h"
-#include "coordinator/query/executor/engine_scan.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -18,15 +17,15 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Returns the role and the settings that the session has changed. C-style code, as is the next
+// Returns those `read_settings` that the session has changed. C-style code, as is the next
 // function.
-const char* format_session_settings() {
+const char* format_session_settings(const SettingSet& read_settings) {
   StringInfo text = makeStringInfo();
-  appendStringInfo(text, "%u", GetUserId());
+  appendStringInfo(text, "%u", read_settings.has_setting("role") ? GetUserId() : InvalidOid);
   int count = 0;
   config_generic** settings = get_guc_variables(&count);
   for (config_generic* setting : std::span(settings, count)) {
-    if (setting->source != PGC_S_SESSION) continue;
+    if (setting->source != PGC_S_SESSION || !read_settings.has_setting(setting->name)) continue;
     const char* value = ShowGUCOption(setting, false);
     appendStringInfo(text, " %s %zu %s", setting->name, strlen(value), value);
   }
@@ -78,9 +77,9 @@ Node* FetchProjection::extract_stable_parts(Node* node) {
   } else {
     node = transform_children(node, [&](Node* child) { return extract_stable_parts(child); });
     if (!IsA(node, SubLink)) return node;
-    const auto* sublink = as<SubLink>(node);
+    auto* sublink = as<SubLink>(node);
     StablePart& part = stable_parts_.emplace_back();
-    part.has_cached_subquery = sublink->subLinkId != 0;
+    subquery_settings_.add_tree_reads(sublink);
     call_postgres([&] {
       initialize_subquery(part, as<Query>(sublink->subselect), as<List>(sublink->testexpr));
     });
@@ -119,11 +118,7 @@ void FetchProjection::initialize_subquery(StablePart& part, const Query* query,
 
 void FetchProjection::evaluate_subquery(StablePart& part) {
   ParamExternData& result = part.result;
-  // Such a subquery must get the settings of the first row that reaches it.
-  const bool has_pending_subquery =
-      part.has_cached_subquery && !(part.statement && part.statement->have_subplans_started());
-  if (settings_ == first_settings_ && !has_pending_subquery &&
-      !(part.has_cached_subquery && have_settings_changed_)) {
+  if (settings_ == first_settings_) {
     result.value =
         call_postgres([&] { return ExecEvalExpr(part.state, row_context_, &result.isnull); });
     return;
@@ -178,20 +173,11 @@ void FetchProjection::start_fetch() {
   for (StablePart& part : stable_parts_) part.is_evaluated = false;
   if (list_queries().empty()) return;
   const MemoryContextScope scope(fetch_context_->ecxt_per_tuple_memory);
-  const char* settings = call_postgres([] { return format_session_settings(); });
-  if (first_settings_.empty()) settings_ = first_settings_ = settings;
-  if (settings_ == settings) return;
+  const char* settings = call_postgres([&] { return format_session_settings(subquery_settings_); });
+  // Their plans keep rows that were computed with the previous settings.
+  if (settings_ != settings) finish_statements();
   settings_ = settings;
-  have_settings_changed_ = true;
-  // The plans keep rows that were computed with the previous settings.
-  for (StablePart& part : stable_parts_) {
-    if (!part.statement) continue;
-    if (part.has_cached_subquery) {
-      expire_stored_rows(part.statement->get_query_descriptor()->estate);
-    } else {
-      std::exchange(part.statement, nullptr)->finish();
-    }
-  }
+  if (first_settings_.empty()) first_settings_ = settings_;
 }
 
 void FetchProjection::project_row() {

@@ -7,6 +7,7 @@
 
 #include "coordinator/query/executor/deferred_columns.h"
 #include "coordinator/query/executor/postgres_statement.h"
+#include "coordinator/query/setting_set.h"
 
 extern "C" {
 #include "nodes/execnodes.h"
@@ -45,8 +46,6 @@ class FetchProjection {
     bool is_evaluated = false;
     // Set for a column with a subquery, whose `state` returns the engine's value.
     Query* query = nullptr;
-    // See SettingReads. `statement` then lasts as long as the cursor.
-    bool has_cached_subquery = false;
     // ExprStates for the last of `parameters`.
     List* arguments = NIL;
     ParamListInfo parameters = nullptr;
@@ -66,10 +65,10 @@ class FetchProjection {
   std::vector<StablePart> stable_parts_;
   ProjectionInfo* projection_ = nullptr;
   StatementFactory start_statement_;
+  SettingSet subquery_settings_;
   // Of the first and the current fetch; empty if no column has a subquery.
   std::string first_settings_;
   std::string settings_;
-  bool have_settings_changed_ = false;
 };
 
 }  // namespace mpp

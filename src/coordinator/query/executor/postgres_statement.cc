@@ -13,8 +13,8 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
-// A hierarchy has few iterations, and those of a series are quick.
-constexpr double kMaxHierarchyDepth = 100;
+// A hierarchy or a daily balance has fewer iterations, and those of a longer series are quick.
+constexpr double kMaxSlowIterationCount = 10000;
 constexpr double kMaxSeriesSeconds = 1;
 constexpr double kMaxRecursionRowCount = 5e6;
 
@@ -25,7 +25,7 @@ ExecProcNodeMtd run_recursive_union = nullptr;
 TupleTableSlot* run_limited_recursion(PlanState* node) {
   const Instrumentation& counters = *innerPlanState(node)->instrument;
   const double row_count = counters.ntuples + counters.tuplecount;
-  if ((counters.nloops > kMaxHierarchyDepth && counters.total > kMaxSeriesSeconds) ||
+  if ((counters.nloops > kMaxSlowIterationCount && counters.total > kMaxSeriesSeconds) ||
       row_count > kMaxRecursionRowCount) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("a recursive CTE has not ended after %.0f iterations and %.0f rows",
@@ -113,14 +113,6 @@ Datum PostgresStatement::compute_value(bool& is_null) {
     MemoryContextSwitchTo(caller_context);
   });
   return value;
-}
-
-bool PostgresStatement::have_subplans_started() const {
-  foreach_ptr(PlanState, node, query_->estate->es_subplanstates) {
-    // ExecProcNodeFirst() replaces itself.
-    if (node != nullptr && node->ExecProcNode != node->ExecProcNodeReal) return false;
-  }
-  return true;
 }
 
 TupleTableSlot* PostgresStatement::fetch_row(int reader_index) {

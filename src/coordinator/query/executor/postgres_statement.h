@@ -28,7 +28,6 @@ class PostgresStatement {
   void limit_recursion();
   // Runs a plan of one row and column again. The result is valid until the next call.
   Datum compute_value(bool& is_null);
-  [[nodiscard]] bool have_subplans_started() const;
   [[nodiscard]] QueryDesc* get_query_descriptor() const { return query_; }
   void finish();
   // Releases the resources of a plan that may have failed, without running it further.

@@ -4,8 +4,9 @@
 
 #include <vector>
 
+#include "coordinator/query/setting_set.h"
+
 extern "C" {
-#include "catalog/pg_proc.h"
 #include "optimizer/optimizer.h"
 #include "utils/lsyscache.h"
 }
@@ -13,19 +14,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Does not examine the children of `node`. C-style code, as is the next function.
-bool calls_mutable_function(Node* node) {
-  if (IsA(node, SQLValueFunction) || IsA(node, JsonConstructorExpr) || IsA(node, JsonExpr)) {
-    return contain_mutable_functions(node);
-  }
-  const auto is_mutable = [](Oid function_oid, void*) {
-    return func_volatile(function_oid) != PROVOLATILE_IMMUTABLE;
-  };
-  return check_functions_in_node(node, is_mutable, nullptr);
-}
-
 // Returns whether `sublink` is an EXISTS that is correlated only by equalities. PostgreSQL may then
-// run it once, and keep its rows in a hash table.
+// run it once, and keep its rows in a hash table. C-style code.
 bool is_hashable_exists(const SubLink& sublink) {
   if (sublink.subLinkType != EXISTS_SUBLINK) return false;
   Query* query = copy_node(as<Query>(sublink.subselect));
@@ -62,8 +52,9 @@ class ReadSearch {
     if (IsA(node, RangeTblEntry) && as<RangeTblEntry>(node)->rtekind == RTE_CTE) {
       return add_cte_reads(*as<RangeTblEntry>(node), is_cached);
     }
-    (is_cached ? reads_.is_in_cached_subquery : reads_.is_in_each_row) |=
-        call_postgres([&] { return calls_mutable_function(node); });
+    SettingSet settings;
+    settings.add_node_reads(node);
+    (is_cached ? reads_.is_in_cached_subquery : reads_.is_in_each_row) |= !settings.is_empty();
     if (IsA(node, Query)) queries_.push_back(as<Query>(node));
     has_child(node, [&](Node* child) {
       add_reads(child, is_cached);

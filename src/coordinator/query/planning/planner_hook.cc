@@ -26,7 +26,7 @@ namespace {
 
 struct PlanningState {
   const char* fallback_reason = nullptr;
-  bool changes_settings = false;
+  List* changed_settings = NIL;
   // Set by plan_repetition().
   const PlannedStmt* repeated_statement = nullptr;
 };
@@ -47,7 +47,7 @@ PlannedStmt* run_postgres_planner(PlannerCall call, PlannerStage next_stage,
                                   const SplitResult& split) {
   const PlanningState enclosing_state = planning_state;
   PlannedStmt* volatile statement = nullptr;
-  planning_state = {split.fallback_reason, split.changes_settings};
+  planning_state = {split.fallback_reason, split.changed_settings};
   PG_TRY();
   {
     statement = next_stage(call);
@@ -65,9 +65,10 @@ PlannedStmt* run_postgres_planner(PlannerCall call, PlannerStage next_stage,
 PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
   Query* query = call.query;
   const bool is_distributed = reads_distributed_table(query);
-  SplitResult split{.changes_settings = call_cpp([&] {
-                      return (is_distributed || may_inline_set_function(query)) &&
-                             may_change_settings(query);
+  SplitResult split{.changed_settings = call_cpp([&] {
+                      return is_distributed || may_inline_set_function(query)
+                                 ? list_changed_settings(query)
+                                 : NIL;
                     })};
   if (is_distributed) {
     // A parallel worker has no connection to the data nodes.
@@ -109,7 +110,7 @@ void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
     mark_dummy_rel(relation);
   }
   set_engine_path(root, relation, entry, planning_state.fallback_reason,
-                  planning_state.changes_settings);
+                  planning_state.changed_settings);
 }
 
 void avoid_workers_after_write(QueryDesc* query) {

@@ -4,6 +4,7 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/planning/scan_reduction.h"
+#include "coordinator/query/planning/setting_changes.h"
 
 extern "C" {
 #include "optimizer/clauses.h"
@@ -46,7 +47,7 @@ bool is_aggregated(const Query& query) {
 // row.
 bool reads_changed_setting(Query* query, SplitResult& result) {
   const bool has_one_row = query->hasAggs && query->groupClause == NIL && !query->hasTargetSRFs;
-  if (!result.changes_settings || has_one_row || !contain_mutable_functions(as_node(query))) {
+  if (has_one_row || !reads_any_setting(query, result.changed_settings)) {
     return false;
   }
   if (result.fallback_reason == nullptr)

@@ -11,9 +11,9 @@ struct SplitResult {
   List* subplans = NIL;
   // The SELECT of an INSERT. Distributed as a whole, its rows can be written by the data nodes.
   const Query* insert_source = nullptr;
-  // The result of may_change_settings(). The engine evaluates stable expressions in advance, so it
-  // then gets none that PostgreSQL would evaluate between two rows.
-  bool changes_settings = false;
+  // The result of list_changed_settings(). The engine evaluates stable expressions in advance, so
+  // it gets none that PostgreSQL would evaluate between two rows with one of those settings.
+  List* changed_settings = NIL;
 };
 
 // Rewrites `statement`, which the engine cannot run as a whole, so that the largest parts that it

@@ -8,6 +8,7 @@
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/scan_reduction.h"
+#include "coordinator/query/planning/setting_changes.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
 
@@ -142,7 +143,7 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   scan->scan.plan.targetlist = targets;
   const RangeTblEntry* entry = planner_rt_fetch(relation->relid, root);
   restrictions = sort_restrictions(restrictions, entry->relid, relation->relids);
-  const bool changes_settings = boolVal(lsecond(path->custom_private));
+  const List* changed_settings = as<List>(lsecond(path->custom_private));
   // A filter must not run on the nodes before a filter of a lower level that runs here.
   Index min_local_security_level = UINT_MAX;
   foreach_node(RestrictInfo, restriction, restrictions) {
@@ -153,7 +154,7 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
     const bool is_error_allowed = scan->scan.plan.qual == NIL && !are_failing_filters_local &&
                                   restriction_is_securely_promotable(restriction, relation);
     const bool reads_changed_setting =
-        changes_settings && contain_mutable_functions(as_node(restriction->clause)) &&
+        reads_any_setting(restriction->clause, changed_settings) &&
         !(root->query_level == 1 && is_index_condition(as_node(restriction->clause), entry->relid));
     if (!reads_changed_setting && bms_is_subset(restriction->clause_relids, relation->relids) &&
         can_push_down(root, relation, restriction, min_local_security_level, is_error_allowed)) {
@@ -166,10 +167,10 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   // PostgreSQL may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
-  scan->custom_private = make_list(
-      {linitial(path->custom_private), attribute_numbers,
-       make_reduction_fields(*entry, attribute_numbers), makeBoolean(is_order_unused(root)),
-       makeBoolean(changes_settings && contain_mutable_functions(as_node(root->parse)))});
+  scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
+                                    make_reduction_fields(*entry, attribute_numbers),
+                                    makeBoolean(is_order_unused(root)),
+                                    makeBoolean(reads_any_setting(root->parse, changed_settings))});
   return &scan->scan.plan;
 }
 
@@ -204,7 +205,7 @@ bool is_plain_table_scan(const RelOptInfo& relation, const RangeTblEntry& entry)
 }  // namespace
 
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
-                     const char* fallback_reason, bool changes_settings) {
+                     const char* fallback_reason, List* changed_settings) {
   if (entry->tablesample != nullptr && entry->tablesample->tsmhandler == F_SYSTEM &&
       call_cpp([&] { return is_distributed_table(OpenRelation(entry->relid).get()); })) {
     // A distributed table has no blocks, so each row is sampled by itself.
@@ -222,8 +223,8 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
   path->custom_private =
       subplan_fields != NIL
           ? subplan_fields
-          : make_list({makeString(pstrdup(fallback_reason ? fallback_reason : "")),
-                       makeBoolean(changes_settings)});
+          : make_list(
+                {makeString(pstrdup(fallback_reason ? fallback_reason : "")), changed_settings});
   path->path.pathtype = T_CustomScan;
   path->path.parent = relation;
   path->path.pathtarget = relation->reltarget;

@@ -10,10 +10,10 @@ extern "C" {
 namespace mpp {
 
 // Replaces the paths of a distributed table or of a subplan's placeholder by one that reads from
-// the engine. `fallback_reason` is for EXPLAIN. With `changes_settings`, the session applies
-// the stable filters to each row. C-style code.
+// the engine. `fallback_reason` is for EXPLAIN. The session applies the filters that read one of
+// `changed_settings`. C-style code.
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
-                     const char* fallback_reason, bool changes_settings);
+                     const char* fallback_reason, List* changed_settings);
 
 // Returns a PostgreSQL plan of the SELECT `query` in which the data nodes only scan, and apply the
 // filters that cannot raise an error. Throws PostgresError.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/query/setting_set.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -16,6 +17,7 @@ extern "C" {
 #include "utils/builtins.h"
 #include "utils/catcache.h"
 #include "utils/fmgroids.h"
+#include "utils/guc.h"
 #include "utils/syscache.h"
 }
 
@@ -24,7 +26,7 @@ namespace {
 
 // The functions down to read_volatile_body() are C-style code.
 bool append_function(Oid function_oid, void* function_oids) {
-  if (function_oid == F_SET_CONFIG || function_oid >= FirstNormalObjectId) {
+  if (function_oid >= FirstNormalObjectId) {
     List*& oids = *as<List*>(function_oids);
     oids = list_append_unique_oid(oids, function_oid);
   }
@@ -38,6 +40,10 @@ void append_named_functions(const char* name, List*& function_oids) {
     append_function(reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->oid, &function_oids);
   }
   ReleaseSysCacheList(functions);
+}
+
+void append_setting(const char* name, List*& settings) {
+  settings = lappend(settings, makeString(pstrdup(name != nullptr ? name : "")));
 }
 
 struct VolatileBody {
@@ -73,13 +79,18 @@ void append_row_triggers(const Query& query, List*& function_oids) {
   }
 }
 
-void append_tree_calls(void* tree, List*& function_oids) {
+void append_tree_calls(void* tree, List*& function_oids, List*& settings) {
   visit_descendants(tree, [&](Node* node, Index) {
-    call_postgres([&] { check_functions_in_node(node, append_function, &function_oids); });
+    call_postgres([&] {
+      if (IsA(node, FuncExpr) && as<FuncExpr>(node)->funcid == F_SET_CONFIG) {
+        append_setting(get_setting_name(*as<FuncExpr>(node)), settings);
+      }
+      check_functions_in_node(node, append_function, &function_oids);
+    });
   });
 }
 
-// A match in a comment or a string only costs speed, here and in has_set_command().
+// A match in a comment or a string only costs speed, here and in append_source_settings().
 void append_source_calls(std::string_view source, List*& function_oids) {
   static const RE2 call_pattern(R"re((?:"([^"]+)"|([\w$\x80-\xff]+))\s*\()re", RE2::Latin1);
   std::string quoted_name;
@@ -91,33 +102,75 @@ void append_source_calls(std::string_view source, List*& function_oids) {
   }
 }
 
-// The SET of an UPDATE does not match, because it does not start a statement.
-bool has_set_command(std::string_view source) {
+// Returns the setting that SET or RESET changes if `word` follows it, an empty name if that is
+// unknown, and null if `word` is rather a column of an UPDATE.
+const char* resolve_setting_name(const std::string& word) {
+  constexpr std::pair<std::string_view, const char*> kKeywords[] = {{"all", ""},
+                                                                    {"authorization", ""},
+                                                                    {"local", ""},
+                                                                    {"names", "client_encoding"},
+                                                                    {"schema", "search_path"},
+                                                                    {"session", ""},
+                                                                    {"time", "timezone"},
+                                                                    {"xml", "xmloption"}};
+  for (const auto& [keyword, name] : kKeywords) {
+    if (word == keyword) return name;
+  }
+  const bool is_setting =
+      word.empty() || word.find('.') != std::string::npos ||
+      call_postgres([&] { return GetConfigOption(word.c_str(), true, false); }) != nullptr;
+  return is_setting ? word.c_str() : nullptr;
+}
+
+void append_source_settings(std::string_view source, List*& settings) {
   static const RE2 command_pattern(
-      R"((?is)(?:^|[;'$]|\b(?:begin|then|else|loop)\b)(?:\s|--[^\n]*\n|/\*.*?\*/)*(?:re)?set\s)",
+      R"((?is)(?:^|[;'$]|\b(?:begin|then|else|loop)\b)(?:\s|--[^\n]*\n|/\*.*?\*/)*(?:re)?set\s+)"
+      R"((?:(?:local|session)\s+)?(?:(\w+(?:\.\w+)*)(?:[\s=]|$))?)",
       RE2::Latin1);
-  return RE2::PartialMatch(source, command_pattern);
+  static const RE2 call_pattern(R"((?i)\bset_config\b(?:\s*\(\s*'([\w.]+)'\s*,)?)", RE2::Latin1);
+  for (const RE2* pattern : {&command_pattern, &call_pattern}) {
+    std::string_view remainder = source;
+    for (std::string word; RE2::FindAndConsume(&remainder, *pattern, &word);) {
+      absl::AsciiStrToLower(&word);
+      if (const char* name = resolve_setting_name(word)) {
+        call_postgres([&] { append_setting(name, settings); });
+      }
+    }
+  }
 }
 
 }  // namespace
 
-bool may_change_settings(Query* statement) {
+List* list_changed_settings(Query* statement) {
+  List* settings = NIL;
   List* function_oids = NIL;
   visit_descendants(statement, [&](Node* node, Index) {
     if (IsA(node, Query) && as<Query>(node)->resultRelation != 0) {
       append_row_triggers(*as<Query>(node), function_oids);
     }
   });
-  append_tree_calls(statement, function_oids);
+  append_tree_calls(statement, function_oids, settings);
   for (int index = 0; index < list_length(function_oids); ++index) {
     const Oid function_oid = list_nth_oid(function_oids, index);
-    if (function_oid == F_SET_CONFIG) return true;
     const VolatileBody body = call_postgres([&] { return read_volatile_body(function_oid); });
-    if (has_set_command(body.source)) return true;
-    append_tree_calls(body.tree, function_oids);
+    append_tree_calls(body.tree, function_oids, settings);
     append_source_calls(body.source, function_oids);
+    append_source_settings(body.source, settings);
   }
-  return false;
+  return settings;
+}
+
+bool reads_any_setting(void* tree, const List* changed_settings) {
+  if (changed_settings == NIL) return false;
+  return call_cpp([&] {
+    SettingSet settings;
+    settings.add_tree_reads(tree);
+    foreach_node(String, name, changed_settings) {
+      if (*name->sval == '\0' ? !settings.is_empty() : settings.has_setting(name->sval))
+        return true;
+    }
+    return false;
+  });
 }
 
 }  // namespace mpp

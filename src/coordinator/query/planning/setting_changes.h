@@ -4,9 +4,12 @@
 
 namespace mpp {
 
-// Returns whether `statement` may change a setting between two of its rows: it calls set_config(),
-// or a volatile function or BEFORE ROW trigger whose source has such a call, SET or RESET. Throws
-// PostgresError.
-bool may_change_settings(Query* statement);
+// Returns a String for each setting that `statement` may change between two of its rows: by
+// set_config(), or by a volatile function or BEFORE ROW trigger whose source has such a call, SET
+// or RESET. An empty name stands for any setting. Throws PostgresError.
+List* list_changed_settings(Query* statement);
+
+// Returns whether `tree` may read one of those settings. C-style code.
+bool reads_any_setting(void* tree, const List* changed_settings);
 
 }  // namespace mpp
