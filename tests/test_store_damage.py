@@ -110,6 +110,17 @@ def test_node_without_records_keeps_the_last_intact_files(start_cluster):
     assert cluster.execute(query) == [(200000, 20000100000)]
 
 
+def stop_as_full_node_without_records(cluster, node):
+    cluster.execute("ALTER SYSTEM SET mpp.reserved_disk_space = '2000GB'", node)
+    query = (
+        "SELECT pg_relation_filepath('mpp_internal.' || unnest('{records,record_copies}'::text[]))"
+    )
+    record_paths = cluster.execute(query, node)
+    cluster.stop(node)
+    for (path,) in record_paths:
+        (node.data_directory / path).write_bytes(b"")
+
+
 @pytest.mark.parametrize("copy_count", [2, 3])
 @pytest.mark.parametrize("is_mirror_damaged", [False, True])
 def test_full_node_reuses_or_removes_its_salvaged_files(
@@ -129,14 +140,7 @@ def test_full_node_reuses_or_removes_its_salvaged_files(
     obsolete_names = {path.name for path in list_segment_files(node)}
     cluster.execute(creation.format("notes", "n", 200000))
     cluster.execute("VACUUM notes")
-    cluster.execute("ALTER SYSTEM SET mpp.reserved_disk_space = '2000GB'", node)
-    query = (
-        "SELECT pg_relation_filepath('mpp_internal.' || unnest('{records,record_copies}'::text[]))"
-    )
-    record_paths = cluster.execute(query, node)
-    cluster.stop(node)
-    for (path,) in record_paths:
-        (node.data_directory / path).write_bytes(b"")
+    stop_as_full_node_without_records(cluster, node)
     old_paths = {path for mirror in mirrors for path in list_segment_files(mirror)}
     cluster.execute("TRUNCATE drafts; INSERT INTO drafts SELECT 0 FROM generate_series(1, 20000)")
     for mirror in mirrors if is_mirror_damaged else []:
@@ -151,6 +155,33 @@ def test_full_node_reuses_or_removes_its_salvaged_files(
         node.data_directory / "mpp_segments/salvaged" / name for name in obsolete_names
     ]
     assert {path.exists() for path in obsolete_paths} == {is_mirror_damaged}
+
+
+def test_salvaged_file_stays_if_its_replacement_changes_during_the_verification(start_cluster):
+    settings = {"mpp.scrub_rate": 0, "autovacuum": "off", "mpp.peer_timeout": "60s"}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    node, mirror = cluster.data_nodes
+    cluster.execute("CREATE TABLE drafts (id int) WITH (mpp.distributed_by = 'id')")
+    reload = "TRUNCATE drafts; INSERT INTO drafts SELECT 0 FROM generate_series(1, 20000)"
+    cluster.execute(reload)
+    (obsolete_path,) = list_segment_files(node)
+    stop_as_full_node_without_records(cluster, node)
+
+    def replace_mirror_file():
+        (old_path,) = list_segment_files(mirror)
+        cluster.execute(reload)
+        wait_until(lambda: not old_path.exists())
+
+    replace_mirror_file()
+    mirror.arm_fault("segment_before_send", "pause")
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
+    mirror.wait_for_fault("segment_before_send")
+    replace_mirror_file()
+    flip_middle_bit(list_segment_files(mirror)[0])
+    mirror.disarm_fault("segment_before_send")
+    salvaged_path = obsolete_path.parent / "salvaged" / obsolete_path.name
+    wait_until(lambda: not salvaged_path.exists() or "salvaged files are kept" in node.read_log())
+    assert salvaged_path.exists()
 
 
 def test_replacement_of_a_record_table_does_not_wait_for_a_backup(start_cluster):

@@ -73,7 +73,7 @@ struct ReadSegmentBytes {
 };
 
 struct ReadSegmentBytesReply {
-  // nullopt if a merge, cleanup or an abort has removed the segment.
+  // nullopt if a merge, cleanup or an abort has removed the segment. Empty after a verification.
   std::optional<std::string> bytes;
   // By position. Empty unless the verified file is damaged, and its row ids are still known.
   std::vector<RowId> row_ids;

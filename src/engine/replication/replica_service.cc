@@ -89,11 +89,11 @@ void ReplicaService::handle(const Requester& requester, ReadSegmentBytes request
     hit_fault_point("segment_before_send");
     if (!request.verifies_file) return environment_.exporter.read_bytes(request);
     const auto stored = environment_.exporter.find_segment(request.content_key);
-    if (!stored || stored->metadata.file_name.empty() ||
-        is_file_intact(environment_.files, *stored))
-      return ReadSegmentBytesReply{};
-    return ReadSegmentBytesReply{.row_ids = salvage_row_ids(environment_.files, *stored),
-                                 .is_damaged = true};
+    if (!stored) return ReadSegmentBytesReply{};
+    if (stored->metadata.file_name.empty() || is_file_intact(environment_.files, *stored))
+      return ReadSegmentBytesReply{.bytes = ""};
+    return ReadSegmentBytesReply{
+        .bytes = "", .row_ids = salvage_row_ids(environment_.files, *stored), .is_damaged = true};
   });
 }
 
