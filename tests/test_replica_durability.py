@@ -12,6 +12,7 @@ from harness import wait_until
 from harness.cluster import run_mppctl
 from harness.shards import (
     flip_middle_bit,
+    list_copy_counts,
     list_segment_files,
     list_shards,
     wait_for_balance,
@@ -346,3 +347,23 @@ def test_stale_rows_of_a_lost_file_outlast_their_replica(start_cluster):
     wait_until(lambda: not salvaged_directory.exists())
     destroy_disk(damaged)
     assert cluster.execute(READ_NOTES.format("notes")) == expected
+
+
+def test_returning_node_verifies_its_files_before_it_displaces_a_replica(start_cluster):
+    cluster = start_cluster(3, {**SETTINGS, "mpp.repair_delay": "1s"}, has_mirrors=True)
+    cluster.execute(CREATE_NOTES.format("notes"))
+    cluster.execute("INSERT INTO notes SELECT n, n, md5(n::text) FROM generate_series(1, 300000) n")
+    returning, *others = cluster.data_nodes
+    cluster.stop(returning)
+    wait_for_removal(cluster, returning)
+    wait_until(lambda: set(list_copy_counts(cluster)) == {2})
+    damaged_paths = list_segment_files(returning)
+    for path in damaged_paths:
+        flip_middle_bit(path)
+    cluster.start()
+    wait_for_balance(cluster)
+    wait_until(lambda: not cluster.execute("SELECT 1 FROM mpp.shards WHERE state = 'obsolete'"))
+    destroy_disk(others[0])
+    query = "SELECT count(*), sum(depot) FROM notes WHERE note = md5(id::text)"
+    assert cluster.execute(query) == [(300000, 45000150000)]
+    wait_until(lambda: not any(path.exists() for path in damaged_paths))

@@ -451,26 +451,44 @@ void ShardController::start_split(const Shard& shard) {
   jobs_.start_job(std::move(job));
 }
 
+// Returns whether `shard_id` is that of `shard`, or of one that was split into it.
+bool ShardController::covers_shard(ShardId shard_id, const Shard& shard) const {
+  const std::vector<BucketRange>& ranges = editor_.get_next().bucket_ranges;
+  return shard_id == shard.id || (shard.id != kReplicatedShardId && shard_id < ranges.size() &&
+                                  ranges[shard_id].begin <= shard.buckets.begin &&
+                                  shard.buckets.end <= ranges[shard_id].end);
+}
+
 // An incomplete replica may come from another history, in which the row ids had other rows.
 std::vector<RepairSource> ShardController::list_repair_sources(const Shard& shard,
                                                                ReplicaLocation source) const {
-  const std::vector<BucketRange>& ranges = editor_.get_next().bucket_ranges;
-  const auto covers_shard = [&](ShardId shard_id) {
-    return shard_id == shard.id || (shard.id != kReplicatedShardId && shard_id < ranges.size() &&
-                                    ranges[shard_id].begin <= shard.buckets.begin &&
-                                    shard.buckets.end <= ranges[shard_id].end);
-  };
   std::vector<RepairSource> sources;
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     const NodeMonitor::Node& node = monitor_.get_node(index);
     if (!node.is_answering() || node.is_stalled) continue;
     for (const ReplicaStatus& status : node.report.replicas) {
       const bool is_source = index == source.node_index && status.replica.shard_id == shard.id;
-      if (status.is_complete && !is_source && covers_shard(status.replica.shard_id))
+      if (status.is_complete && !is_source && covers_shard(status.replica.shard_id, shard))
         sources.push_back({index, status.replica});
     }
   }
   return sources;
+}
+
+// Returns whether a node has files of the shard that are removed once all targets have a replica.
+bool ShardController::has_surplus_files(const Shard& shard) const {
+  const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
+  for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
+    const ListReplicasReply& report = monitor_.get_node(index).report;
+    const bool is_target = contains_node(targets, index);
+    if (report.has_salvaged_files || (!is_target && shard.find_replica(index) != nullptr))
+      return true;
+    for (const ReplicaStatus& status : report.replicas) {
+      const ShardId shard_id = status.replica.shard_id;
+      if (covers_shard(shard_id, shard) && (!is_target || shard_id != shard.id)) return true;
+    }
+  }
+  return false;
 }
 
 void ShardController::start_copies(const Shard& shard) {
@@ -506,7 +524,7 @@ void ShardController::start_copies(const Shard& shard) {
                  shard.id,
                  target,
                  {source},
-                 old_replica.is_damaged || !old_replica.is_complete ||
+                 old_replica.is_damaged || !old_replica.is_complete || has_surplus_files(shard) ||
                      !get_status(shard.id, source).unrepaired_storage_ids.empty(),
                  list_repair_sources(shard, source)};
     // One damaged file must not keep the shard's other rows and its new commits at fewer copies.

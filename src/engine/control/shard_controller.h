@@ -85,6 +85,8 @@ class ShardController {
   bool try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower);
   void remove_replica(const Shard& shard, NodeIndex node_index, std::string_view reason);
   void update_targets();
+  [[nodiscard]] bool covers_shard(ShardId shard_id, const Shard& shard) const;
+  [[nodiscard]] bool has_surplus_files(const Shard& shard) const;
   void start_copies(const Shard& shard);
   void start_split(const Shard& shard);
   void start_leader_change(const Shard& shard);
