@@ -367,3 +367,21 @@ def test_returning_node_verifies_its_files_before_it_displaces_a_replica(start_c
     query = "SELECT count(*), sum(depot) FROM notes WHERE note = md5(id::text)"
     assert cluster.execute(query) == [(300000, 45000150000)]
     wait_until(lambda: not any(path.exists() for path in damaged_paths))
+
+
+def test_restored_file_loses_its_unrepaired_marker(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.scrub_pause": "1s"}, has_mirrors=True)
+    source, restored = cluster.data_nodes
+    cluster.execute(CREATE_NOTES.format("notes"))
+    cluster.execute(INSERT_NOTES.format("notes", 1, 20000))
+    destroy_disk(restored)
+    flip_middle_bit(list_segment_files(source)[0])
+    start_node(cluster, restored)
+    wait_for_damaged_replicas(cluster, cluster.data_nodes)
+    (marker_path,) = restored.data_directory.glob("mpp_segments/*.unrepaired")
+    # This restores the file.
+    flip_middle_bit(marker_path.with_suffix(""))
+    wait_for_balance(cluster)
+    wait_until(lambda: not marker_path.exists())
+    destroy_disk(restored)
+    assert cluster.execute(READ_NOTES.format("notes")) == [(20000, 200010000)]

@@ -10,8 +10,12 @@
 
 namespace mpp {
 
-Scrubber::Scrubber(std::filesystem::path directory, DamageReport& report, ScrubOptions options)
-    : directory_(std::move(directory)), report_(report), options_(options) {
+Scrubber::Scrubber(std::filesystem::path directory, DamageReport& report, ScrubOptions options,
+                   IntactFileHandler report_intact)
+    : directory_(std::move(directory)),
+      report_(report),
+      options_(options),
+      report_intact_(std::move(report_intact)) {
   if (options.bytes_per_second > 0) thread_ = start_thread("mpp-scrub", [this] { run_passes(); });
 }
 
@@ -51,7 +55,7 @@ uint64_t Scrubber::verify_file(const std::string& file_name) {
           report_.mark_damaged(file_name, error.what());
         },
         report_.get_byte_count(file_name));
-    report_.mark_intact(file_name);
+    report_intact_(file_name);
   } catch (...) {
     if (!is_damaged) write_log("scrubbing failed: " + describe_current_exception().message);
   }

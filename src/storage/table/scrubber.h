@@ -3,6 +3,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <thread>
 
 #include "common/mutex.h"
@@ -21,7 +22,11 @@ struct ScrubOptions {
 // found while another copy is still intact, even in files that no query reads.
 class Scrubber {
  public:
-  Scrubber(std::filesystem::path directory, DamageReport& report, ScrubOptions options);
+  using IntactFileHandler = std::function<void(const std::string& file_name)>;
+
+  // The thread calls `report_intact` for each file that passes the verification.
+  Scrubber(std::filesystem::path directory, DamageReport& report, ScrubOptions options,
+           IntactFileHandler report_intact);
   // Waits until the current file is verified.
   ~Scrubber();
 
@@ -35,6 +40,7 @@ class Scrubber {
   const std::filesystem::path directory_;
   DamageReport& report_;
   const ScrubOptions options_;
+  const IntactFileHandler report_intact_;
   Mutex mutex_;
   std::condition_variable stop_requested_;
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;

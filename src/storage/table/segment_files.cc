@@ -117,6 +117,12 @@ void SegmentFiles::report_if_unrepaired(const std::string& file_name) const {
                              file_name));
 }
 
+void SegmentFiles::mark_intact(const std::string& file_name) const {
+  // In the other order, the file would count as newly damaged in between.
+  damage_report_.mark_intact(file_name);
+  unrepaired_files_.remove_file(file_name);
+}
+
 std::string SegmentFiles::read_verified_file(const std::string& file_name) const {
   const SegmentSource source(
       options_.directory / file_name,

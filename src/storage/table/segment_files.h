@@ -40,7 +40,8 @@ class SegmentFiles {
       : options_(std::move(options)),
         salvaged_files_(options_.directory),
         unrepaired_files_(options_.directory),
-        scrubber_(options_.directory, damage_report_, options_.scrub) {}
+        scrubber_(options_.directory, damage_report_, options_.scrub,
+                  std::bind_front(&SegmentFiles::mark_intact, this)) {}
 
   std::string make_file_name(StorageId storage_id);
   // Writes and syncs the file. Throws Error, with kDiskFull if space is short.
@@ -76,7 +77,8 @@ class SegmentFiles {
   // Returns the bytes of an intact file. Otherwise reports the damage and throws Error.
   [[nodiscard]] std::string read_verified_file(const std::string& file_name) const;
 
-  // Reports a file in use as damaged, also after a restart. See UnrepairedFiles. Throws Error.
+  // Reports a file in use as damaged, also after a restart, until the scrubber finds it intact. See
+  // UnrepairedFiles. Throws Error.
   void mark_unrepaired(const std::string& file_name);
   [[nodiscard]] bool is_unrepaired(const std::string& file_name) const {
     return unrepaired_files_.has_file(file_name);
@@ -89,6 +91,7 @@ class SegmentFiles {
   // Removes the row id file and the marker of UnrepairedFiles.
   void remove_auxiliary_files(const std::string& file_name) const;
   void report_if_unrepaired(const std::string& file_name) const;
+  void mark_intact(const std::string& file_name) const;
 
   SegmentFileOptions options_;
   SalvagedFiles salvaged_files_;

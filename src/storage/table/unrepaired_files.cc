@@ -38,7 +38,7 @@ void UnrepairedFiles::remove_file(const std::string& file_name) {
     const MutexLock lock(mutex_);
     if (file_names_.erase(file_name) == 0) return;
   }
-  // File names are never reused, so a remaining marker has no effect.
+  // A remaining marker has no effect on an intact file, and file names are never reused.
   std::error_code ignored;
   std::filesystem::remove(get_marker_path(file_name), ignored);
 }
