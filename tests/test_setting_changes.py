@@ -22,6 +22,8 @@ def orders(oracle):
             AS 'BEGIN /* all */ SET app.budget = 0; RETURN 0; END';
         CREATE FUNCTION spend_for_row() RETURNS trigger LANGUAGE plpgsql
             AS $$BEGIN EXECUTE 'SET app.budget = ' || {BUDGET} - 1; RETURN NEW; END$$;
+        CREATE FUNCTION get_budget() RETURNS int STABLE LANGUAGE plpgsql
+            AS $$BEGIN RETURN {BUDGET}; END$$;
         CREATE FUNCTION list_affordable() RETURNS SETOF orders STABLE LANGUAGE sql
             AS $$SELECT * FROM orders WHERE cost < {BUDGET}$$;
         CREATE TRIGGER spend BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION spend_for_row()
@@ -35,6 +37,7 @@ def test_expression_follows_a_setting_that_its_statement_changes(orders):
     for statement in [
         f"SELECT {SPEND} FROM orders {condition}",
         f"SELECT {SPEND} FROM orders {condition} LIMIT 50",
+        f"SELECT {SPEND} FROM orders WHERE cost < get_budget()",
         f"SELECT {SPEND} FROM list_affordable()",
         f"SELECT {SPEND}, rest FROM (SELECT {BUDGET} - cost AS rest FROM orders LIMIT 20) o",
         f"SELECT {SPEND}, (SELECT count(*) FROM orders {condition}) FROM orders LIMIT 20",
@@ -80,6 +83,6 @@ def test_other_volatile_function_leaves_the_condition_on_the_nodes(orders, comma
         f"""CREATE FUNCTION run_command() RETURNS void LANGUAGE plpgsql AS $$BEGIN {command}; END$$;
             SET app.budget = 10"""
     )
-    condition = f"cost < {BUDGET} AND to_timestamp(cost) < now() - interval '1 day'"
+    condition = f"cost < {BUDGET} + get_budget() AND to_timestamp(cost) < now() - interval '1 day'"
     plan = orders.mpp.execute(f"EXPLAIN SELECT run_command() FROM orders WHERE {condition}")
     assert "MppQuery" in str(plan.fetchall())

@@ -130,3 +130,13 @@ def test_row_limit_of_spi_stops_a_modification(parts):
     # INTO reads two rows, so it never evaluates the row whose divisor is 0.
     statement = "UPDATE parts SET divisor = 1 / divisor RETURNING id INTO result"
     assert parts.assert_same_error(f"DO 'DECLARE result int; BEGIN {statement}; END'") == "P0003"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subplan computes all its columns")
+def test_unused_column_below_a_coordinator_join_raises_no_error(oracle):
+    oracle.execute(
+        """CREATE TABLE amounts AS SELECT generate_series(0, 5) AS id;
+           CREATE VIEW ratios AS SELECT id, 10 / sum(id) AS ratio FROM amounts GROUP BY id;
+           CREATE FUNCTION map_id(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'"""
+    )
+    oracle.assert_same_result("SELECT r.id FROM ratios r JOIN amounts a ON map_id(a.id) = r.id")

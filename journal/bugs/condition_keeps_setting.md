@@ -14,7 +14,7 @@
   did not compare the names of the changed and the read settings.
 - **Limit:** The search does not see C functions, a partition's own triggers, or the triggers that a function fires.
   Such a statement gets the result of an index scan, which the contract of STABLE allows.
-- **Cost:** A stable user-defined function counts as reading every setting. A modification that may read a changed
-  setting has the lock order and the key chains of one with a volatile condition.
+- **Cost:** A stable function counts as reading the settings that its source names. A modification that may read a
+  changed setting has the lock order and the key chains of one with a volatile condition.
 - **Test:** `tests/test_setting_changes.py`, and `test_condition_follows_a_setting_that_its_statement_changes` in
   `tests/test_statement_binding.py`.

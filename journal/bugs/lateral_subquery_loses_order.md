@@ -8,5 +8,6 @@
   read, and by the subquery's keys. The optimizer drops that sort if nothing reads the order.
 - **Rejected:** Numbering the left rows, which would also separate rows that are equal in those columns. That window
   would keep the join conditions of WHERE out of the left input.
-- **Cost:** A sort of the result, if the query has no grouping or ORDER BY of its own.
+- **Cost:** A sort of the result, if the query has no grouping or ORDER BY of its own. A LIMIT then waits for the whole
+  join: 6.9 s instead of 0.01 s for 2 billion pairs.
 - **Test:** `test_matches_keep_the_order_of_a_lateral_subquery` in `tests/test_implied_orders.py`.

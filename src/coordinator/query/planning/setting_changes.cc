@@ -1,6 +1,7 @@
 #include "coordinator/query/planning/setting_changes.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <re2/re2.h>
 
 #include <span>
@@ -24,7 +25,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The functions down to read_volatile_body() are C-style code.
+// The functions down to read_function_source() are C-style code.
 bool append_function(Oid function_oid, void* function_oids) {
   if (function_oid >= FirstNormalObjectId) {
     List*& oids = *as<List*>(function_oids);
@@ -46,18 +47,18 @@ void append_setting(const char* name, List*& settings) {
   settings = lappend(settings, makeString(pstrdup(name != nullptr ? name : "")));
 }
 
-struct VolatileBody {
+struct FunctionSource {
   const char* source = "";
   // Set instead for a body in the syntax of the SQL standard.
   void* tree = nullptr;
 };
 
-// Returns an empty body unless the function is volatile.
-VolatileBody read_volatile_body(Oid function_oid) {
-  VolatileBody body;
+// Returns an empty body unless the function has that `volatility`.
+FunctionSource read_function_source(Oid function_oid, char volatility) {
+  FunctionSource body;
   HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
   if (!HeapTupleIsValid(tuple)) return body;
-  if (reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple))->provolatile == PROVOLATILE_VOLATILE) {
+  if (reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple))->provolatile == volatility) {
     bool is_null = false;
     const Datum tree = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_null);
     if (!is_null) body.tree = stringToNode(TextDatumGetCString(tree));
@@ -152,7 +153,8 @@ List* list_changed_settings(Query* statement) {
   append_tree_calls(statement, function_oids, settings);
   for (int index = 0; index < list_length(function_oids); ++index) {
     const Oid function_oid = list_nth_oid(function_oids, index);
-    const VolatileBody body = call_postgres([&] { return read_volatile_body(function_oid); });
+    const FunctionSource body =
+        call_postgres([&] { return read_function_source(function_oid, PROVOLATILE_VOLATILE); });
     append_tree_calls(body.tree, function_oids, settings);
     append_source_calls(body.source, function_oids);
     append_source_settings(body.source, settings);
@@ -164,10 +166,29 @@ bool reads_any_setting(void* tree, const List* changed_settings) {
   if (changed_settings == NIL) return false;
   return call_cpp([&] {
     SettingSet settings;
-    settings.add_tree_reads(tree);
-    foreach_node(String, name, changed_settings) {
-      if (*name->sval == '\0' ? !settings.is_empty() : settings.has_setting(name->sval))
+    List* function_oids = NIL;
+    const auto add_tree = [&](void* part) {
+      List* unused_changes = NIL;
+      settings.add_tree_reads(part);
+      append_tree_calls(part, function_oids, unused_changes);
+    };
+    add_tree(tree);
+    std::string sources;
+    for (int index = 0; index < list_length(function_oids); ++index) {
+      const FunctionSource body = call_postgres([&] {
+        return read_function_source(list_nth_oid(function_oids, index), PROVOLATILE_STABLE);
+      });
+      add_tree(body.tree);
+      append_source_calls(body.source, function_oids);
+      sources += body.source;
+    }
+    foreach_node(String, setting, changed_settings) {
+      const std::string_view name = setting->sval;
+      if (name.empty()
+              ? !settings.is_empty()
+              : settings.has_visible_read(name) || absl::StrContainsIgnoreCase(sources, name)) {
         return true;
+      }
     }
     return false;
   });
