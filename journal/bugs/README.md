@@ -12,6 +12,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
 - [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
+- [A backup failed although other replicas could supply it](backup_fails_for_unreachable_replica.md)
 - [A backup filled its node's disk](backup_fills_node_disk.md)
 - [A resumed backup on the nodes shared its files with a killed one](backup_on_nodes_beside_orphan.md)
 - [A backup read a part from the wrong server](backup_reads_wrong_node.md)
@@ -35,7 +36,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A timeout acknowledged COMMIT PREPARED](commit_prepared_timeout.md)
 - [Two resizes stopped nodes that held shards](concurrent_resizes.md)
 - [An upsert took its own new rows for existing ones](concurrent_upsert_batches.md)
-- [A condition keeps a setting that its own statement changes (open)](condition_keeps_setting.md)
+- [A condition keeps a setting that its own statement changes](condition_keeps_setting.md)
 - [A detachment needed a reload, a catalog and the checkpointer](configuration_error_blocks_failover.md)
 - [Sampling methods that choose blocks were refused](contrib_sampling_refused.md)
 - [The coordinator could not start during a resize](coordinator_restart_during_resize.md)
@@ -48,10 +49,14 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A cross join reversed the rows of VALUES](cross_join_order_in_do_nothing.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
+- [A cursor keeps a partition open that its filter excludes (open)](cursor_keeps_excluded_partition_open.md)
 - [A cursor keeps a setting's value from its first fetch](cursor_keeps_setting.md)
+- [A cursor fails after its view is dropped](cursor_of_dropped_view_fails.md)
 - [A cursor misreads a partition that its session has detached](cursor_reads_detached_partition.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
+- [A cursor over UNION ALL with a subquery column crashes the coordinator](cursor_union_subquery_crash.md)
 - [With two nodes, a cut link stalled the writers once for each shard](cut_link_stalls_each_shard.md)
+- [With `mpp.slow_flush_latency = 0`, a cut link stopped writes until its repair](cut_link_without_slow_node_eviction.md)
 - [Without a spare node, a cut link stopped writes until its repair](cut_link_without_spare_node.md)
 - [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
@@ -72,6 +77,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [SET ACCESS METHOD bypassed the refusal of ON COMMIT DELETE ROWS](emptied_table_becomes_distributed.md)
 - [A coordinator without its volume acknowledged commits](empty_coordinator_accepts_commits.md)
 - [An empty coordinator was created beside used data nodes](empty_coordinator_beside_data_nodes.md)
+- [A node that had lost its vote elected a detached standby](empty_node_elects_detached_standby.md)
 - [A vote without writes stayed prepared for ever](empty_vote_stays_prepared.md)
 - [Nested enum comparisons took gigabytes](enum_comparison_memory.md)
 - [An event trigger's rows stayed on the wrong shards](event_trigger_inserts_into_new_table.md)
@@ -84,6 +90,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An import loaded a part of an export, or files of two exports](export_after_shrink.md)
 - [An export's program saw a normal end of partial input](export_program_sees_end.md)
 - [An export to a write-only directory failed](export_unreadable_directory.md)
+- [An import omits a removed node's file if the export has no stamps (open)](export_without_stamps_after_shrink.md)
 - [The nodes stored the position of an asynchronous commit](failed_commit_prepared.md)
 - [FETCH 0 crashed the coordinator](fetch_zero_crash.md)
 - [A follower never reclaimed deleted wide rows](follower_keeps_dead_rows.md)
@@ -104,10 +111,12 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An INSERT lost the order of its source](insert_returning_function_order.md)
 - [An old disk was accepted after a run with mpp.role=none](inspected_old_disk_is_accepted.md)
 - [A damaged file was not repaired from a node that was being drained](intact_file_is_never_used.md)
+- [A copied server never started after its first recovery was interrupted](interrupted_recovery_of_a_copy.md)
 - [ON UPDATE CASCADE moved rows to another parent](key_chain_cascades_twice.md)
 - [An UPDATE looked up a key that was evaluated too early](key_evaluated_before_statement_trigger.md)
 - [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
 - [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
+- [A repeated command collided with the child processes of a killed one](killed_mppctl_leaves_starting_server.md)
 - [An old coordinator disk overwrote the standby's WAL](known_old_disk_overwrites_standby.md)
 - [An old disk that lacked only the last commits passed all checks](known_old_disk_undetected.md)
 - [A planned stop took the last synchronized replica of a shard](known_x12_stop_takes_last_replica.md)
@@ -120,14 +129,19 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A paused session stopped all cleanup](known_x9_paused_session_stops_cleanup.md)
 - [A large PostgreSQL source lost its order](large_source_order_with_subquery.md)
 - [The last living replica was removed in favor of a destroyed machine](last_replica_removed.md)
+- [A late probe changed the avoided side of a partition](late_probe_changes_partition_side.md)
+- [A sorted LATERAL subquery loses its order](lateral_subquery_loses_order.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
+- [Restored nodes confirmed the original cluster's standby](leftover_standby_after_restore.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
 - [One unrepairable file kept all tables of its shard at one copy](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
 - [A node that had lost its records removed the last intact copy of a file](lost_records_remove_intact_files.md)
 - [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
+- [A cluster started with a limit of open files that allowed no session](low_file_limit_fails_every_query.md)
 - [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
+- [A MERGE with a subquery in an action got 23505 for a chain of keys](merge_subquery_breaks_key_chain.md)
 - [mode() counted each spelling of a citext value](mode_of_citext.md)
 - [Running nodes kept a moved node's old address](moved_node_unreachable_by_peers.md)
 - [A row from a partition without a key could take a key too early](moved_row_escapes_key_order.md)
@@ -157,6 +171,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A parallel restore omitted unique indexes](parallel_restore_drops_unique_index.md)
 - [A parallel worker refused to read after a write](parallel_worker_after_write.md)
 - [A query with a parameter locked all partitions](parameter_locks_other_partitions.md)
+- [Beside a lost file, a repairable one stayed damaged on the leader](partial_repair_skips_leader.md)
 - [A partition got its table's generated value](partition_generation_expression.md)
 - [A partition among the data nodes left shards on both sides](partition_leaves_shards_on_both_sides.md)
 - [Partitions cannot be added in a loop over their table](partition_loop_refused.md)
@@ -179,6 +194,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
 - [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
 - [A promotion brought back a data node's old address](promotion_reverts_node_address.md)
+- [Two UPDATE statements deadlocked if one pruned partitions at run time](pruned_partitions_deadlock.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
 - [A recheck missed the change of a nested statement](recheck_ignores_nested_change.md)
@@ -188,6 +204,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A refused coordinator kept the data nodes](refused_coordinator_keeps_nodes.md)
 - [Alternations of letters matched the Kelvin sign](regex_alternation_case_folding.md)
 - [A half-dropped unique index was not enforced](reindex_invalid_unique_index.md)
+- [A file that the leader had removed counted as verified](removed_file_counts_as_verified.md)
+- [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A repeated SQL function computes its unused columns](repeated_function_evaluates_unused_column.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
@@ -212,6 +230,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A restored node stayed drained](restore_keeps_drained_node.md)
 - [A restore lost a foreign key between unlogged tables](restore_loses_unlogged_foreign_key.md)
 - [After a restore, replicas that did not exist were shown as synchronized](restore_returns_before_usable.md)
+- [A restored file kept its marker of damage](restored_file_stays_unrepaired.md)
 - [A restored copy consumed the original's subscription](restored_subscription.md)
 - [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
 - [DROP DATABASE emptied the tables of another database](reused_storage_id.md)
@@ -219,6 +238,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
 - [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
 - [Salvaged files kept a node from regaining its replicas](salvaged_files_block_copies.md)
+- [With three copies, salvaged files were removed without a verification](salvaged_files_removed_unverified.md)
 - [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
 - [A scalar subquery with two rows had no error below a LIMIT](scalar_subquery_second_row.md)
 - [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
@@ -232,6 +252,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [The snapshot of a new replication slot was not protected](slot_snapshot_too_old.md)
 - [One slow row occupied a node's only background evaluator](slow_row_blocks_queries.md)
 - [Slow string kernels blocked a node and ignored cancellation](slow_string_kernel.md)
+- [A smart shutdown refused all clients without a failover](smart_shutdown_blocks_failover.md)
+- [A subquery that the coordinator runs fails when it is planned by itself](source_planning_error.md)
 - [A split lost and duplicated rows of a table whose distribution column was dropped](split_after_dropped_key.md)
 - [A split changed the ctids within a transaction](split_changes_ctid.md)
 - [After a split, an UPDATE took concurrently updated rows for deleted](split_loses_update.md)
@@ -247,27 +269,31 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A stable function's aggregates and whole results differed between calls](stable_whole_result_order.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
+- [A stalled standby accepted a dropped or revoked role](stalled_standby_accepts_dropped_role.md)
 - [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
 - [A standby could not be created in a path with a colon](standby_path_with_colon.md)
 - [A query on the standby delayed its promotion](standby_query_delays_promotion.md)
 - [A removed node confirmed a standby's stale read](standby_read_confirmed_by_removed_node.md)
+- [A node with an empty or old disk confirmed a standby's stale read](standby_read_confirmed_by_replaced_disk.md)
 - [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
 - [`mppctl stop --node` stopped the last copy of the replicated tables](stop_ignores_replicated_shard.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
+- [A subquery below a coordinator join computes its unused columns (open)](subplan_computes_unused_column.md)
 - [A subscription could not search a domain over an enum](subscription_enum_domain_index.md)
 - [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
 - [A subtransaction in a parallel plan crashed the coordinator](subtransaction_in_parallel_mode.md)
+- [A tablespace kept a standby from being attached again](tablespace_blocks_attachment.md)
 - [A local standby truncated the coordinator's files](tablespace_shared_with_standby.md)
 - [An orphaned temporary table blocked temporary heap tables](temporary_orphan_blocks_heap.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
 - [A two-phase subscription stalled at its first prepared transaction](two_phase_subscription_stalls.md)
-- [A query over the first rows of an unbounded recursive CTE does not end (open)](unbounded_recursion_never_ends.md)
+- [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
 - [A sequence that had become logged repeated 32 values](unlogged_sequence_repeats.md)
@@ -278,6 +304,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A window without keys interleaved its runs](unordered_window_many_runs.md)
 - [An unreached function failed if none of its columns was read](unreached_source_without_columns.md)
 - [A function ran although the query did not reach it](unreached_volatile_function.md)
+- [A returning node's damaged files displaced an intact replica](unverified_files_displace_replica.md)
 - [A leader that could not create segment files was never replaced](unwritable_leader_is_never_replaced.md)
 - [An UPDATE could exchange two keys](update_exchanges_keys.md)
 - [A SET expression missed the effect of an earlier one](update_join_stable_target.md)
@@ -299,7 +326,9 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An upsert into a table with two keys kept later rows](upsert_with_two_keys_loses_order.md)
 - [An upsert reported updated rows as inserted](upsert_xmax_after_trigger.md)
 - [User operator classes of built-in types were missing on the nodes](user_operator_class_builtin_type.md)
+- [VACUUM failed although each shard had a replica](vacuum_fails_beside_replicas.md)
 - [Volatile functions ran ahead of their rows](volatile_function_in_join.md)
+- [An UPDATE with a join and a volatile condition took quadratic time](volatile_join_compares_all_pairs.md)
 - [A volatile UPDATE deadlocked with a plain one](volatile_update_deadlocks.md)
 - [Lost status links used up the WAL senders](wal_senders_exhausted.md)
 - [A healthy coordinator stopped as an old copy](wal_switch_stops_coordinator.md)
