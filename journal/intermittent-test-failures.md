@@ -23,3 +23,20 @@ the `kill -9` bug, which no run as root had shown.
 Reading the harness found three more windows, which no run hit: SIGSTOP takes effect per thread, a killed
 process keeps its sockets until its last thread has exited, and a postmaster accepts sessions until it
 has noticed the crash of a child. The harness now waits for each of these.
+
+## Stalled threads
+
+A later search found nothing with overload alone. It then used `ptrace` to keep 4 to 8% of the threads of
+the servers, `mppctl` and pytest stopped, each for 10 to 700 ms. Most failures needed the longest stalls and the
+address sanitizer. The last two rows are from plain runs.
+
+| Failure | Cause | At fault |
+|---|---|---|
+| Joins failed for the whole of a partition | [A late probe changed the avoided side](bugs/late_probe_changes_partition_side.md) | The coordinator |
+| Two monitoring tests saw sums that were too low or too high | They waited for only one of two nodes | The tests |
+| `data0` got no reads in a module's shared cluster | The faults of earlier tests had added up to its eviction | The tests |
+| A node had no shard after a resize | It was evicted as slow, which it was. The tests are unchanged | The stalls |
+| A query waited for a stalled node | Its neighbor was briefly silent, so the second of the two allowed restarts moved the query back | Open: a documented limit |
+| A paused evaluator never timed out | `ptrace` advanced its processor time | The stalls |
+| A refused coordinator could not use up transaction ids | The first transaction wrote WAL when it read the catalog, so its commit needed the nodes | The test |
+| A port was in use | An interrupted run had left a server on 127.0.0.4, and only 127.0.0.1 was checked | The harness |

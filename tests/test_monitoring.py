@@ -49,8 +49,9 @@ def test_stalled_query_shows_its_memory_and_progress(connect, connection):
     nodes = "SELECT node FROM mpp.query_progress WHERE pid = %s AND memory_bytes > 1e6 ORDER BY 1"
     wait_until(lambda: connection.execute(nodes, pid).fetchall() == [("data0",), ("data1",)])
     # One node can return a row while the other still builds its hash table.
-    progress = "SELECT scanned_percent FROM mpp.queries WHERE pid = %s"
-    wait_until(lambda: connection.execute(progress, pid).fetchone()[0] >= 50)
+    building_nodes = """SELECT node FROM mpp.query_progress
+        WHERE pid = %s AND 2 * finished_row_groups < row_groups"""
+    wait_until(lambda: connection.execute(building_nodes, pid).rowcount == 0)
     memory_bytes, spilled_bytes, scanned_percent = connection.execute(
         "SELECT memory_bytes, spilled_bytes, scanned_percent FROM mpp.queries WHERE pid = %s", pid
     ).fetchone()
@@ -86,9 +87,9 @@ def test_backlog_lasts_until_the_merge_is_done(cluster, connection):
         node.arm_fault("compaction_before_merge", "pause")
     try:
         connection.execute("DELETE FROM events WHERE id % 2 = 0")
-        wait_until(lambda: connection.execute(USAGE).fetchone()[3] >= 2)
-        # One node can have that backlog before the other has learned that no snapshot remains.
-        wait_until(lambda: connection.execute(USAGE).fetchone()[1] == 0)
+        nodes = """SELECT node FROM mpp.compaction_backlog
+            WHERE table_name = 'events'::regclass AND backlog_segment_count > 0"""
+        wait_until(lambda: connection.execute(nodes).rowcount == 2)
         stored_bytes, retained_bytes, removable_bytes, _ = connection.execute(USAGE).fetchone()
         assert retained_bytes == 0
         assert float(removable_bytes / stored_bytes) == pytest.approx(0.5, rel=0.02)

@@ -46,11 +46,10 @@ def start_relayed_cluster(start_cluster, settings):
         relay.close()
 
 
-@pytest.fixture(scope="module")
-def relayed_cluster(start_module_cluster):
-    # A node whose link a test has slowed for 4 s would be evicted, and have no replica in the next.
-    settings = {**SETTINGS, "mpp.slow_flush_latency": 0}
-    yield from start_relayed_cluster(start_module_cluster, settings)
+@pytest.fixture
+def relayed_cluster(start_cluster):
+    """The faults of consecutive tests on one cluster could add up to the eviction of data0."""
+    yield from start_relayed_cluster(start_cluster, SETTINGS)
 
 
 @pytest.fixture
