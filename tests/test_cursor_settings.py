@@ -155,24 +155,83 @@ def test_subquery_of_a_cursor_follows_a_changed_setting(orders):
     orders.execute("COMMIT")
 
 
-def compare_column_with_uncorrelated_subquery(orders, change):
+REGION = "(SELECT max(region) FROM local_orders)"
+STALE_COLUMN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the engine computes the column"
+)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param(
+            f"SELECT created_at::text || {REGION} FROM orders", id="cast", marks=STALE_COLUMN
+        ),
+        pytest.param(f"SELECT created_at::text || {REGION} FROM orders ORDER BY id", id="sorted"),
+        pytest.param(
+            f"SELECT (SELECT region || {REGION} FROM local_orders WHERE id = o.id) FROM orders o",
+            id="nested",
+            marks=STALE_COLUMN,
+        ),
+        pytest.param(
+            f"SELECT CASE WHEN get_region() <> 'north' THEN {REGION} END FROM orders",
+            id="conditional",
+            marks=STALE_COLUMN,
+        ),
+        pytest.param(
+            "SELECT get_region() IN (SELECT region FROM local_orders) FROM orders",
+            id="in",
+            marks=STALE_COLUMN,
+        ),
+        pytest.param(
+            """SELECT (SELECT count(*) FROM orders
+               WHERE id = o.id AND (SELECT get_region()) = 'north')
+           FROM orders o""",
+            id="policy",
+        ),
+        pytest.param(
+            """SELECT EXISTS (SELECT FROM local_orders WHERE id = o.id AND day = '2026-01-31')
+           FROM orders o""",
+            id="exists",
+        ),
+        pytest.param(
+            """WITH recent AS MATERIALIZED (SELECT id, region FROM local_orders)
+           SELECT (SELECT region || get_day(created_at) FROM recent WHERE id = o.id)
+           FROM orders o""",
+            id="cte",
+            marks=STALE_COLUMN,
+        ),
+        pytest.param(
+            f"""SELECT (SELECT count(*) FROM local_orders WHERE id = o.id AND day = '2026-01-31')
+            || {REGION} FROM orders o""",
+            id="filter",
+            marks=STALE_COLUMN,
+        ),
+    ],
+)
+def test_uncorrelated_subquery_keeps_its_first_result(orders, query):
+    orders.execute(f"ANALYZE orders; BEGIN; DECLARE report CURSOR FOR {query}; SAVEPOINT unchanged")
+    for change in [*CHANGES, "ROLLBACK TO unchanged", CHANGES[1]]:
+        orders.assert_same_result("FETCH 2 IN report")
+        orders.execute(change)
+    orders.assert_same_result("FETCH ALL report")
+    orders.execute("COMMIT")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repetition checks the privileges")
+def test_subquery_of_a_cursor_keeps_a_revoked_privilege(orders):
     orders.execute(
-        f"""BEGIN;
-            DECLARE report CURSOR FOR
-                SELECT created_at::text || (SELECT max(region) FROM local_orders) FROM orders;
-            FETCH report;
-            {change}"""
+        """BEGIN;
+           GRANT SELECT ON orders TO PUBLIC;
+           DO $$BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO PUBLIC', current_schema); END$$;
+           SET LOCAL ROLE pg_monitor;
+           DECLARE report CURSOR FOR
+               SELECT (SELECT created_at::date FROM orders WHERE id = o.id) FROM orders o;
+           FETCH report;
+           RESET ROLE;
+           REVOKE SELECT ON orders FROM PUBLIC"""
     )
     orders.assert_same_result("FETCH report")
-
-
-def test_uncorrelated_subquery_keeps_its_first_result(orders):
-    compare_column_with_uncorrelated_subquery(orders, "SET LOCAL app.region = 'south'")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine computes the column")
-def test_column_with_an_uncorrelated_subquery_follows_a_changed_setting(orders):
-    compare_column_with_uncorrelated_subquery(orders, "SET LOCAL TimeZone = 'Asia/Tokyo'")
 
 
 def test_unread_setting_does_not_repeat_a_subquery(orders):

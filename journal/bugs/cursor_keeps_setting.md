@@ -22,5 +22,7 @@
 - **Tried:** Running such a column again gave the subquery the new settings, a new wrong value. Running its plan from the
   first row until all subplans had started was exact, but moved ordinary reports to the coordinator without any SET:
   over 10 s instead of 0.1 s. The old settings cannot be restored, because a custom one cannot become undefined again.
-- **Test:** `tests/test_cursor_settings.py`, with the expected failure
-  `test_column_with_an_uncorrelated_subquery_follows_a_changed_setting`.
+- **Also open:** The column's plan checks the table privileges again, so a fetch after both a REVOKE and a changed
+  setting raises 42501. Skipping that check is unsafe, because the plan may inline a function that was replaced since.
+- **Test:** `tests/test_cursor_settings.py`, with the expected failures of
+  `test_uncorrelated_subquery_keeps_its_first_result` and `test_subquery_of_a_cursor_keeps_a_revoked_privilege`.

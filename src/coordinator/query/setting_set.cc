@@ -56,7 +56,6 @@ void SettingSet::add_node_reads(Node* node) {
   const auto add_function = [](Oid function_oid, void* context) {
     SettingSet& settings = *as<SettingSet>(context);
     if (func_volatile(function_oid) != PROVOLATILE_STABLE) return false;
-    settings.has_user_function_ |= function_oid >= FirstNormalObjectId;
     settings.has_builtin_inputs_ |= std::ranges::count(kClockFunctionOids, function_oid) == 0;
     return false;
   };
@@ -67,7 +66,14 @@ void SettingSet::add_tree_reads(void* tree) {
   visit_descendants(tree, [&](Node* node, Index) { add_node_reads(node); });
 }
 
-bool SettingSet::has_visible_read(std::string_view name) const {
+std::vector<std::string> SettingSet::list_names() const {
+  std::vector<std::string> names = names_;
+  if (has_builtin_inputs_)
+    names.insert(names.end(), std::begin(kBuiltinInputs), std::end(kBuiltinInputs));
+  return names;
+}
+
+bool SettingSet::has_setting(std::string_view name) const {
   const auto is_name = [&](std::string_view other) { return absl::EqualsIgnoreCase(name, other); };
   return has_all_ || std::ranges::any_of(names_, is_name) ||
          (has_builtin_inputs_ && std::ranges::any_of(kBuiltinInputs, is_name));

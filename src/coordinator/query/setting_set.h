@@ -7,25 +7,23 @@
 
 namespace mpp {
 
-// The settings that stable functions may read. The add_ methods throw PostgresError.
+// The settings that stable functions may read, apart from those that the body of a user-defined
+// one reads by name. The add_ methods throw PostgresError.
 class SettingSet {
  public:
   // Does not examine the children of `node`.
   void add_node_reads(Node* node);
   void add_tree_reads(void* tree);
 
-  [[nodiscard]] bool has_setting(std::string_view name) const {
-    return has_user_function_ || has_visible_read(name);
-  }
-  // Excludes the settings that only the body of a user-defined function reads by name.
-  [[nodiscard]] bool has_visible_read(std::string_view name) const;
+  [[nodiscard]] bool has_setting(std::string_view name) const;
+  // Omits the settings whose names are computed.
+  [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] bool is_empty() const {
     return !has_all_ && !has_builtin_inputs_ && names_.empty();
   }
 
  private:
   bool has_all_ = false;
-  bool has_user_function_ = false;
   // Those on which stable built-in functions depend, such as TimeZone.
   bool has_builtin_inputs_ = false;
   std::vector<std::string> names_;

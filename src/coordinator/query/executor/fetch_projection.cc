@@ -1,33 +1,34 @@
 #include "coordinator/query/executor/fetch_projection.h"
 
 #include <algorithm>
-#include <span>
 
 #include "coordinator/query/binder/constant_folder.h"
+#include "coordinator/query/planning/setting_changes.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "utils/expandeddatum.h"
-#include "utils/guc_tables.h"
+#include "utils/guc.h"
 #include "utils/lsyscache.h"
 }
 
 namespace mpp {
 namespace {
 
-// Returns those `read_settings` that the session has changed. C-style code, as is the next
-// function.
-const char* format_session_settings(const SettingSet& read_settings) {
+// Returns the values of the settings `names` as a text that is not empty. C-style code, as is the
+// next function.
+const char* format_session_settings(const std::vector<std::string>& names) {
   StringInfo text = makeStringInfo();
-  appendStringInfo(text, "%u", read_settings.has_setting("role") ? GetUserId() : InvalidOid);
-  int count = 0;
-  config_generic** settings = get_guc_variables(&count);
-  for (config_generic* setting : std::span(settings, count)) {
-    if (setting->source != PGC_S_SESSION || !read_settings.has_setting(setting->name)) continue;
-    const char* value = ShowGUCOption(setting, false);
-    appendStringInfo(text, " %s %zu %s", setting->name, strlen(value), value);
+  // A SECURITY DEFINER function changes the role without its setting.
+  appendStringInfo(text, "%u", std::ranges::count(names, "role") > 0 ? GetUserId() : InvalidOid);
+  for (const std::string& name : names) {
+    appendStringInfoChar(text, '\n');
+    if (const char* value = GetConfigOption(name.c_str(), true, false)) {
+      appendStringInfoChar(text, '=');
+      appendStringInfoString(text, value);
+    }
   }
   return text->data;
 }
@@ -79,7 +80,7 @@ Node* FetchProjection::extract_stable_parts(Node* node) {
     if (!IsA(node, SubLink)) return node;
     auto* sublink = as<SubLink>(node);
     StablePart& part = stable_parts_.emplace_back();
-    subquery_settings_.add_tree_reads(sublink);
+    std::ranges::move(list_read_settings(sublink), std::back_inserter(subquery_settings_));
     call_postgres([&] {
       initialize_subquery(part, as<Query>(sublink->subselect), as<List>(sublink->testexpr));
     });

@@ -7,7 +7,6 @@
 
 #include "coordinator/query/executor/deferred_columns.h"
 #include "coordinator/query/executor/postgres_statement.h"
-#include "coordinator/query/setting_set.h"
 
 extern "C" {
 #include "nodes/execnodes.h"
@@ -65,7 +64,7 @@ class FetchProjection {
   std::vector<StablePart> stable_parts_;
   ProjectionInfo* projection_ = nullptr;
   StatementFactory start_statement_;
-  SettingSet subquery_settings_;
+  std::vector<std::string> subquery_settings_;
   // Of the first and the current fetch; empty if no column has a subquery.
   std::string first_settings_;
   std::string settings_;

@@ -140,6 +140,28 @@ void append_source_settings(std::string_view source, List*& settings) {
   }
 }
 
+// Adds the reads of `tree` to `settings`. Returns the sources of the stable functions that it
+// calls.
+std::string collect_stable_reads(void* tree, SettingSet& settings) {
+  List* function_oids = NIL;
+  const auto add_tree = [&](void* part) {
+    List* unused_changes = NIL;
+    settings.add_tree_reads(part);
+    append_tree_calls(part, function_oids, unused_changes);
+  };
+  add_tree(tree);
+  std::string sources;
+  for (int index = 0; index < list_length(function_oids); ++index) {
+    const FunctionSource body = call_postgres([&] {
+      return read_function_source(list_nth_oid(function_oids, index), PROVOLATILE_STABLE);
+    });
+    add_tree(body.tree);
+    append_source_calls(body.source, function_oids);
+    sources += body.source;
+  }
+  return sources;
+}
+
 }  // namespace
 
 List* list_changed_settings(Query* statement) {
@@ -162,31 +184,26 @@ List* list_changed_settings(Query* statement) {
   return settings;
 }
 
+std::vector<std::string> list_read_settings(void* tree) {
+  static const RE2 read_pattern(R"((?i)\bcurrent_setting\s*\(\s*'+([\w.]+)')", RE2::Latin1);
+  SettingSet settings;
+  const std::string sources = collect_stable_reads(tree, settings);
+  std::vector<std::string> names = settings.list_names();
+  std::string_view remainder = sources;
+  for (std::string name; RE2::FindAndConsume(&remainder, read_pattern, &name);)
+    names.push_back(name);
+  return names;
+}
+
 bool reads_any_setting(void* tree, const List* changed_settings) {
   if (changed_settings == NIL) return false;
   return call_cpp([&] {
     SettingSet settings;
-    List* function_oids = NIL;
-    const auto add_tree = [&](void* part) {
-      List* unused_changes = NIL;
-      settings.add_tree_reads(part);
-      append_tree_calls(part, function_oids, unused_changes);
-    };
-    add_tree(tree);
-    std::string sources;
-    for (int index = 0; index < list_length(function_oids); ++index) {
-      const FunctionSource body = call_postgres([&] {
-        return read_function_source(list_nth_oid(function_oids, index), PROVOLATILE_STABLE);
-      });
-      add_tree(body.tree);
-      append_source_calls(body.source, function_oids);
-      sources += body.source;
-    }
+    const std::string sources = collect_stable_reads(tree, settings);
     foreach_node(String, setting, changed_settings) {
       const std::string_view name = setting->sval;
-      if (name.empty()
-              ? !settings.is_empty()
-              : settings.has_visible_read(name) || absl::StrContainsIgnoreCase(sources, name)) {
+      if (name.empty() ? !settings.is_empty()
+                       : settings.has_setting(name) || absl::StrContainsIgnoreCase(sources, name)) {
         return true;
       }
     }

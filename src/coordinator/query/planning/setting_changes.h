@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "coordinator/query/postgres_tree.h"
 
 namespace mpp {
@@ -9,7 +12,11 @@ namespace mpp {
 // or RESET. An empty name stands for any setting. Throws PostgresError.
 List* list_changed_settings(Query* statement);
 
-// Returns whether `tree` may read one of those settings. C-style code.
+// Returns the settings that the stable functions of `tree` may read, unless they compute the name.
+// Throws PostgresError.
+std::vector<std::string> list_read_settings(void* tree);
+
+// Returns whether `tree` may read one of `changed_settings`. C-style code.
 bool reads_any_setting(void* tree, const List* changed_settings);
 
 }  // namespace mpp
