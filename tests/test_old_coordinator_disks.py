@@ -332,7 +332,8 @@ def test_nodes_that_store_no_commits_elect_no_old_disk(tmp_path):
         assert "did not get enough votes" in refusal.stderr
 
 
-def test_node_that_has_lost_its_vote_elects_no_detached_standby(tmp_path):
+@pytest.mark.parametrize("calls_pg_promote", [False, True])
+def test_node_that_has_lost_its_vote_elects_no_detached_standby(tmp_path, calls_pg_promote):
     with ManualHosts(tmp_path / "hosts", has_mirrors=True) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
@@ -349,8 +350,13 @@ def test_node_that_has_lost_its_vote_elects_no_detached_standby(tmp_path):
             hosts.run("start", first_node)
             hosts.execute("INSERT INTO notes VALUES (1)")
             hosts.coordinator.kill()
-        refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
-        assert refusal.returncode != 0
+        if calls_pg_promote:
+            with suppress(psycopg.OperationalError):
+                hosts.execute("SELECT pg_promote(false)", hosts.standby)
+            wait_until(lambda: not hosts.standby.get_pid())
+        else:
+            refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
+            assert refusal.returncode != 0
         assert "is being promoted" not in hosts.standby.read_log()
 
 

@@ -39,3 +39,18 @@ def test_coordinator_in_an_endless_smart_shutdown_is_replaced(tmp_path):
                 ignored_errors=(psycopg.Error,),
             )
             wait_until(lambda: not hosts.coordinator.get_pid())
+
+
+def test_standby_in_a_smart_shutdown_is_not_promoted(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        postmaster_pid = hosts.standby.get_pid()
+        assert postmaster_pid
+        with hosts.connect(hosts.standby) as connection:
+            send_signal([postmaster_pid], signal.SIGTERM)
+            wait_until(lambda: "smart shutdown" in hosts.standby.read_log())
+            hosts.coordinator.kill()
+            connection.execute("ALTER SYSTEM SET mpp.promotion_delay = '100ms'")
+            connection.execute("SELECT pg_reload_conf(), pg_sleep(3)")
+        assert "is being promoted" not in hosts.standby.read_log()
+        wait_until(lambda: not hosts.standby.get_pid())

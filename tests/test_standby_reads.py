@@ -319,9 +319,9 @@ def test_role_that_is_set_beside_an_exported_snapshot_is_checked_later(hosts, re
             worker.execute("SET ROLE newer_role")
             reader.execute("COMMIT")
         hosts.wait_for_replay()
-        for _ in range(2):
+        for query in (VALUE, VALUE, f"BEGIN; SET LOCAL ROLE NONE; {VALUE}; COMMIT; {VALUE}"):
             with pytest.raises(psycopg.errors.InsufficientPrivilege, match="dropped or revoked"):
-                worker.execute(VALUE)
+                worker.execute(query)
         worker.execute("SET ROLE NONE")
         assert fetch_value(worker, VALUE) == 0
 

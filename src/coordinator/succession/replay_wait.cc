@@ -191,6 +191,12 @@ void require_replay() {
   }
 }
 
+// One message can change its role after its wait, and a promoted server waits no more.
+void check_role_if_current() {
+  if (current_message_time == GetCurrentStatementStartTimestamp() || !RecoveryInProgress())
+    call_cpp(run_deferred_role_check);
+}
+
 void await_replay_before_assignment(VariableSetStmt* statement) {
   if (statement->name == nullptr || !is_catalog_setting(statement->name) || is_mppctl_session())
     return;
@@ -233,6 +239,7 @@ PlannedStmt* plan_with_replay_exemption(Query* query,
 
 void await_replay_before_query(const PlannedStmt& plan) {
   if (std::exchange(is_search_path_suspect, false)) check_search_path();
+  check_role_if_current();
   if (!is_wait_needed()) return;
   // With an empty search path, a cached plan has passed no hook.
   if (may_depend_on_user_objects(plan)) note_catalog_use();
@@ -253,6 +260,7 @@ void await_replay_before_function(Oid function_oid) {
 }
 
 void await_replay_before_utility(PlannedStmt* plan) {
+  if (PlannedStmtRequiresSnapshot(plan)) check_role_if_current();
   if (!is_wait_needed()) return;
   Node* statement = plan->utilityStmt;
   if (IsA(statement, VariableSetStmt)) {

@@ -231,20 +231,22 @@ struct ReplayCheck {
 };
 
 // Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.
-std::optional<ReplayCheck> start_replay_check() {
+std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {
   const CommitProgress progress = read_replayed_progress();
   std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
   if (!cluster || read_replayed_progress() != progress) return std::nullopt;
-  auto client = start_requests(cluster->get_nodes(), {.disk_progress = progress});
+  auto client = start_requests(cluster->get_nodes(), {.disk_progress = disk_progress});
   return ReplayCheck{std::move(*cluster), std::move(client)};
 }
 
 // A voter may have lost its vote for the coordinator with its disk, or have been restored from a
 // backup. An attached standby has flushed every commit and epoch that a node knows.
 void correct_repeated_votes(const ElectionRecord& record,
+                            std::optional<CommitProgress> disk_progress,
                             std::span<std::optional<VoteReply>> votes) {
-  const XLogRecPtr wal_end =
-      std::max(GetWalRcvFlushRecPtr(nullptr, nullptr), GetXLogReplayRecPtr(nullptr));
+  const XLogRecPtr wal_end = disk_progress ? disk_progress->wal_position
+                                           : std::max(GetWalRcvFlushRecPtr(nullptr, nullptr),
+                                                      GetXLogReplayRecPtr(nullptr));
   for (size_t index = 0; index < votes.size(); ++index) {
     std::optional<VoteReply>& vote = votes[index];
     if (!vote || vote->candidate != Candidate::kStandby) continue;
@@ -287,8 +289,10 @@ class SuccessionWorker final : SuccessionEnvironment {
     previous_elections_ = std::exchange(elections_, {});
     // PostgreSQL would exit at the promotion of a blocked standby.
     const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
+    const bool may_promote =
+        !is_blocked && !(observation.is_in_recovery && is_postmaster_stopping());
     const SuccessionDelays delays{convert_to_ticks(detachment_delay_ms),
-                                  is_blocked ? 0 : convert_to_ticks(promotion_delay_ms)};
+                                  may_promote ? convert_to_ticks(promotion_delay_ms) : 0};
     const SuccessionState previous_state = succession_.get_status().state;
     succession_.run_tick(observation, delays);
     if (const auto& partner = observation.partner) {
@@ -386,15 +390,15 @@ class SuccessionWorker final : SuccessionEnvironment {
       }
     } else if (!is_commit_position_recent()) {
       read_round_number_ = begin_confirmation_round({});
-      read_check_ = start_replay_check();
+      read_check_ = start_replay_check(read_replayed_progress());
     }
   }
 
   // A promotion cannot be undone, and a majority of the voters need not include any node that
   // stores commits. Returns whether the nodes that do have accepted this standby's unconfirmed
   // disk.
-  bool poll_disk_acceptance() {
-    if (!promotion_check_) promotion_check_ = start_replay_check();
+  bool poll_disk_acceptance(CommitProgress disk_progress) {
+    if (!promotion_check_) promotion_check_ = start_replay_check(disk_progress);
     if (!promotion_check_) return false;
     const auto replies = list_replies<DiskCheckReply>(*promotion_check_->client);
     const bool is_accepted = promotion_check_->cluster.is_disk_accepted(replies);
@@ -498,10 +502,11 @@ class SuccessionWorker final : SuccessionEnvironment {
                                                       Candidate candidate) override {
     elections_.insert(previous_elections_.extract(record.id));
     std::unique_ptr<CandidateClient>& client = elections_[record.id];
-    const bool is_in_recovery = RecoveryInProgress();
+    // After pg_promote(), a standby is no longer in recovery.
+    const bool is_standby = succession_.get_status().state.role == SuccessionRole::kStandby;
     std::optional<CommitProgress> progress = disk_progress_;
-    if (is_in_recovery && disk_progress_ && !is_disk_accepted_) {
-      is_disk_accepted_ = poll_disk_acceptance();
+    if (is_standby && disk_progress_ && !is_disk_accepted_) {
+      is_disk_accepted_ = poll_disk_acceptance(*disk_progress_);
       if (is_disk_accepted_) {
         client.reset();
       } else {
@@ -511,7 +516,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     if (!client) client = start_requests(record.voters, {record.id, candidate, progress});
     auto votes = list_replies<VoteReply>(*client);
-    if (is_in_recovery) correct_repeated_votes(record, votes);
+    if (is_standby) correct_repeated_votes(record, disk_progress_, votes);
     return votes;
   }
 
