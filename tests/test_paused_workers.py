@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import create_accounts
 from harness.manual_hosts import ManualHosts
-from harness.node import send_signal
+from harness.node import is_process_alive, send_signal
 
 
 @pytest.mark.parametrize("worker_name", ["pg_mpp dispatcher", "pg_mpp succession", "postmaster"])
@@ -24,6 +24,16 @@ def test_coordinator_with_a_paused_worker_is_replaced(tmp_path, worker_name):
             hosts.coordinator, hosts.standby = hosts.standby, old
             assert hosts.fetch_balance() == 1
         wait_until(lambda: not old.get_pid())
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the postmaster ends them")
+def test_replaced_coordinator_with_a_paused_postmaster_ends_its_sessions(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        hosts.start()
+        with hosts.connect() as session, hosts.coordinator.pause("postmaster"):
+            session_pid = session.info.backend_pid
+            hosts.promote()
+            wait_until(lambda: not is_process_alive(session_pid), timeout=5)
 
 
 def test_coordinator_in_an_endless_smart_shutdown_is_replaced(tmp_path):
