@@ -330,6 +330,23 @@ def test_table_that_cannot_become_logged_does_not_block_the_upgrade(upgraded):
 
 
 @pytest.mark.previous_release
+def test_locked_referenced_table_fails_the_upgrade_until_it_is_repeated(upgraded):
+    start_previous_release(upgraded, "--set=max_prepared_transactions=2", release="0.2.0")
+    upgraded.execute("""
+        CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY) USING heap;
+        CREATE UNLOGGED TABLE child (id int REFERENCES lookup)""")
+    upgraded.execute("BEGIN; TABLE lookup; PREPARE TRANSACTION 'reader'")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    command = ("start", "--dir", upgraded.directory)
+    # The short timeout may also end while the servers are starting.
+    wait_until(lambda: "(reader)" in run_mppctl(*command, "--timeout=3", check=False).stderr)
+    upgraded.execute("ROLLBACK PREPARED 'reader'")
+    run_mppctl(*command)
+    query = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
+    assert upgraded.fetch_value(query) == "p"
+
+
+@pytest.mark.previous_release
 def test_mirror_replaces_a_disk_that_is_lost_after_the_stop(upgraded):
     start_previous_release(upgraded, "--mirrors")
     store_tables(upgraded)

@@ -97,7 +97,8 @@ constexpr char kForeignKeyRepairStatement[] = R"(
       BEGIN
         PERFORM mpp.make_referenced_table_logged(constraint_oid);
       EXCEPTION
-        WHEN connection_exception OR transaction_rollback OR operator_intervention THEN RAISE;
+        WHEN connection_exception OR transaction_rollback OR operator_intervention
+          OR lock_not_available THEN RAISE;
         WHEN OTHERS THEN
           RAISE WARNING 'referenced table % in database "%" stays unlogged: %',
             (SELECT confrelid::regclass FROM pg_constraint WHERE oid = constraint_oid), current_database(), SQLERRM;

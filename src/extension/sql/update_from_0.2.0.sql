@@ -50,7 +50,9 @@ BEGIN
     LOOP
         BEGIN
             PERFORM mpp.make_referenced_table_logged(key.oid);
-        EXCEPTION WHEN OTHERS THEN
+        EXCEPTION WHEN lock_not_available OR transaction_rollback THEN
+            RAISE;
+        WHEN OTHERS THEN
             RAISE WARNING 'referenced table % stays unlogged: %', key.confrelid::regclass, SQLERRM;
         END;
     END LOOP;
