@@ -15,7 +15,7 @@ import pytest
 from harness import Cluster, run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
 from harness.hosts import Hosts
-from harness.shards import list_segment_files, wait_for_balance
+from harness.shards import list_segment_files, wait_for_balance, wait_for_removal
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -269,6 +269,24 @@ def test_incremental_backup_links_intact_files_and_outlives_its_base(
     with restore(second, tmp_path / "restored") as restored:
         for query, expected in checks:
             assert restored.execute(query) == expected
+
+
+@pytest.mark.parametrize("mode", [(), ("--on-nodes",)], ids=["central", "on_nodes"])
+def test_incremental_backup_links_the_files_of_another_replica(start_cluster, backup_root, mode):
+    cluster = start_cluster(2, {"autovacuum": "off"}, has_mirrors=True)
+    leader, follower = cluster.data_nodes
+    first, second = backup_root / "first", backup_root / "second"
+    # The key 0 is in the first shard.
+    cluster.execute("""CREATE TABLE notes WITH (mpp.distributed_by = 'depot') AS
+        SELECT 0 AS depot, id, md5(id::text) AS note FROM generate_series(1, 20000) id""")
+    back_up(cluster, first, *mode)
+    cluster.stop(leader)
+    wait_for_removal(cluster, leader)
+    (path,) = list_segment_files(follower)
+    path.write_bytes(flip_middle_bit(path.read_bytes()))
+    back_up(cluster, second, "--base", first, *mode)
+    assert find_largest_segment(second / "data1").samefile(find_largest_segment(first / "data0"))
+    run_mppctl("verify-backup", "--from", second)
 
 
 def test_interrupted_backup_is_resumed(start_cluster, tmp_path, backup_root):

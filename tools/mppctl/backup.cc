@@ -20,6 +20,7 @@
 #include "mppctl/replication.h"
 #include "mppctl/standby.h"
 #include "storage/table/records.h"
+#include "storage/table/segment_builder.h"
 
 namespace mppctl {
 namespace {
@@ -129,6 +130,22 @@ bool try_link_equal_file(const fs::path& path, const mpp::FileSummary& summary,
   return true;
 }
 
+// Returns the parts of a segment file's name that are equal on all replicas.
+std::string get_segment_identity(const fs::path& path) {
+  const std::string file_name = path.filename();
+  return mpp::copy_checksum_to_file_name(mpp::get_content_key({{.file_name = file_name}}),
+                                         file_name);
+}
+
+// Returns the paths by segment identity. Without a checksum, that does not imply equal bytes.
+std::map<std::string, std::string> index_segment_paths(const Manifest& manifest) {
+  std::map<std::string, std::string> paths;
+  for (const auto& [path, summary] : manifest.files) {
+    if (mpp::has_checksum_in_file_name(path)) paths.emplace(get_segment_identity(path), path);
+  }
+  return paths;
+}
+
 // Writes one data node's part, on this machine or on the node's.
 struct PartWriter {
   Connection& open_connection(const ClusterConfig& config) {
@@ -182,17 +199,17 @@ struct PartWriter {
     return replicas;
   }
 
-  // `base_directory` is the part of a base backup, or empty.
+  // `base_path` is the file in a base backup, or empty.
   mpp::StoredFile store_file(const std::string& path, uint64_t byte_count,
-                             const fs::path& base_directory) {
+                             const fs::path& base_path) {
     if (is_on_node) {
       return mpp::deserialize<mpp::StoredFile>(
           connection
               ->fetch_bytes("SELECT mpp.store_backup_file($1, $2, $3)",
-                            {directory, base_directory, path})
+                            {directory, base_path, path})
               .value());
     }
-    return mpp::store_part_file(directory, base_directory, path, [&](const fs::path& target) {
+    return mpp::store_part_file(directory, base_path, path, [&](const fs::path& target) {
       download_file(*connection, path, byte_count, target);
     });
   }
@@ -428,11 +445,14 @@ class Backup {
   // contain no checksum, so only the base's manifest shows that.
   mpp::StoredFile link_or_copy_file(PartWriter& part, const std::string& path,
                                     uint64_t byte_count) const {
-    const fs::path name = part.directory.filename();
-    const auto entry = base_manifest_.files.find(name / path);
+    auto entry = base_manifest_.files.find(part.directory.filename() / path);
+    // The base may have read the shard from another replica.
+    if (const auto other = base_segment_paths_.find(get_segment_identity(path));
+        entry == base_manifest_.files.end() && other != base_segment_paths_.end())
+      entry = base_manifest_.files.find(other->second);
     if (entry != base_manifest_.files.end() && entry->second.byte_count == byte_count) {
-      mpp::StoredFile file =
-          part.store_file(path, byte_count, fs::absolute(options_.base_backup_directory) / name);
+      mpp::StoredFile file = part.store_file(
+          path, byte_count, fs::absolute(options_.base_backup_directory) / entry->first);
       if (!file.is_reused || file.summary == entry->second) return file;
     }
     return part.store_file(path, byte_count, {});
@@ -515,6 +535,8 @@ class Backup {
   const std::set<std::string> avoided_nodes_;
   // Has no files for a full backup.
   const Manifest base_manifest_;
+  const std::map<std::string, std::string> base_segment_paths_ =
+      index_segment_paths(base_manifest_);
   // Holds the replication slot.
   Connection coordinator_;
   std::vector<PartWriter> parts_;

@@ -177,7 +177,7 @@ PartFileSizes begin_backup_part(const fs::path& part_directory, const std::set<S
   return files;
 }
 
-StoredFile store_part_file(const fs::path& part_directory, const fs::path& base_directory,
+StoredFile store_part_file(const fs::path& part_directory, const fs::path& base_path,
                            const std::string& relative_path,
                            absl::FunctionRef<void(const fs::path&)> copy_source) {
   const fs::path path = part_directory / relative_path;
@@ -188,10 +188,10 @@ StoredFile store_part_file(const fs::path& part_directory, const fs::path& base_
     if (fs::exists(path) &&
         (fs::hard_link_count(path) > 1 || !has_checksum_in_file_name(path.filename().native())))
       fs::remove(path);
-    if (!base_directory.empty()) {
+    if (!base_path.empty()) {
       // A file that the base lacks, or that cannot be linked, is copied.
       std::error_code ignored;
-      fs::create_hard_link(base_directory / relative_path, path, ignored);
+      fs::create_hard_link(base_path, path, ignored);
     }
     is_reused = fs::exists(path) && is_intact_segment(path);
     if (!is_reused) {

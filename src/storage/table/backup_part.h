@@ -49,11 +49,10 @@ struct StoredFile {
 
 // Makes a file that begin_backup_part() has returned durable, and verifies a segment's checksums.
 // A segment's name is never used for other bytes, so an intact copy of that name in the part is
-// kept if the name has a checksum, and one in `base_directory`, unless that is empty, is
+// kept if the name has a checksum, and one at `base_path`, unless that is empty, is
 // hard-linked. Otherwise `copy_source` is called with the path to write.
 StoredFile store_part_file(const std::filesystem::path& part_directory,
-                           const std::filesystem::path& base_directory,
-                           const std::string& relative_path,
+                           const std::filesystem::path& base_path, const std::string& relative_path,
                            absl::FunctionRef<void(const std::filesystem::path&)> copy_source);
 
 }  // namespace mpp
