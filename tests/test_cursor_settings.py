@@ -53,25 +53,7 @@ def test_cursor_follows_changed_settings(orders):
         "SELECT region, day FROM orders o LEFT JOIN local_orders l ON l.id = o.id + 1000",
         "SELECT day FROM orders LEFT JOIN local_orders USING (id)",
         "SELECT get_region(), get_day(created_at), created_at::date FROM orders ORDER BY id",
-        "SELECT (SELECT region FROM local_orders l WHERE l.id = o.id), get_region() FROM orders o",
-        "SELECT created_at::date + (SELECT max(id) FROM orders) FROM orders",
-        """SELECT EXISTS (SELECT FROM local_orders l WHERE l.id >= o.id AND region = 'south'),
-               CASE WHEN quantity = 0 THEN (SELECT o.created_at::text FROM carriers) END,
-               'west' IN (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o""",
-        """SELECT (SELECT day FROM local_orders l WHERE l.id = max(o.id) AND l.id = o.id)
-           FROM orders o GROUP BY id""",
-        """SELECT upper(label) FROM (SELECT (SELECT l.region || o.day FROM local_orders l
-           WHERE l.id = o.id) AS label FROM local_orders o) labels""",
-        """WITH recent AS (SELECT id, day FROM local_orders)
-           SELECT (SELECT day FROM recent WHERE id = o.id) FROM orders o""",
-        "SELECT current_setting('app.region') || floor(random()) FROM orders",
-        "SELECT unnest(ARRAY[created_at, created_at])::date FROM orders",
-        "SELECT created_at::text || floor(random()) FROM orders ORDER BY id",
-        """SELECT (SELECT region FROM local_orders WHERE id = o.id) FROM orders o
-           UNION ALL SELECT count(*)::text FROM orders""",
         # These are computed at the first fetch.
-        "SELECT created_at::text || (SELECT get_region()) FROM orders ORDER BY id",
-        "SELECT quantity::text || (SELECT max(region) FROM local_orders) FROM orders",
         "SELECT region, day FROM local_orders ORDER BY day",
         "SELECT created_at::date FROM orders GROUP BY id, 1",
     ]:
@@ -139,116 +121,13 @@ def test_cursor_reads_a_view_that_is_joined_with_a_function(orders):
     orders.assert_same_result("FETCH 3 IN report")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine computes the subquery")
 def test_subquery_of_a_cursor_follows_a_changed_setting(orders):
     orders.execute(
         """BEGIN;
-           DO $$DECLARE report refcursor = 'report'; step int = 1; BEGIN
-               OPEN report FOR
-                   SELECT id, (SELECT region || l.id FROM local_orders l WHERE l.id = o.id + step)
-                   FROM orders o ORDER BY id;
-           END$$"""
-    )
-    for change in [*CHANGES, "RESET ROLE"]:
-        orders.assert_same_result("FETCH 3 IN report")
-        orders.execute(change)
-    orders.assert_same_result("FETCH ALL report")
-    orders.execute("COMMIT")
-
-
-REGION = "(SELECT max(region) FROM local_orders)"
-STALE_COLUMN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the engine computes the column"
-)
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        pytest.param(
-            f"SELECT created_at::text || {REGION} FROM orders", id="cast", marks=STALE_COLUMN
-        ),
-        pytest.param(f"SELECT created_at::text || {REGION} FROM orders ORDER BY id", id="sorted"),
-        pytest.param(
-            f"SELECT (SELECT region || {REGION} FROM local_orders WHERE id = o.id) FROM orders o",
-            id="nested",
-            marks=STALE_COLUMN,
-        ),
-        pytest.param(
-            f"SELECT CASE WHEN get_region() <> 'north' THEN {REGION} END FROM orders",
-            id="conditional",
-            marks=STALE_COLUMN,
-        ),
-        pytest.param(
-            "SELECT get_region() IN (SELECT region FROM local_orders) FROM orders",
-            id="in",
-            marks=STALE_COLUMN,
-        ),
-        pytest.param(
-            """SELECT (SELECT count(*) FROM orders
-               WHERE id = o.id AND (SELECT get_region()) = 'north')
-           FROM orders o""",
-            id="policy",
-        ),
-        pytest.param(
-            """SELECT EXISTS (SELECT FROM local_orders WHERE id = o.id AND day = '2026-01-31')
-           FROM orders o""",
-            id="exists",
-        ),
-        pytest.param(
-            """WITH recent AS MATERIALIZED (SELECT id, region FROM local_orders)
-           SELECT (SELECT region || get_day(created_at) FROM recent WHERE id = o.id)
-           FROM orders o""",
-            id="cte",
-            marks=STALE_COLUMN,
-        ),
-        pytest.param(
-            f"""SELECT (SELECT count(*) FROM local_orders WHERE id = o.id AND day = '2026-01-31')
-            || {REGION} FROM orders o""",
-            id="filter",
-            marks=STALE_COLUMN,
-        ),
-    ],
-)
-def test_uncorrelated_subquery_keeps_its_first_result(orders, query):
-    orders.execute(f"ANALYZE orders; BEGIN; DECLARE report CURSOR FOR {query}; SAVEPOINT unchanged")
-    for change in [*CHANGES, "ROLLBACK TO unchanged", CHANGES[1]]:
-        orders.assert_same_result("FETCH 2 IN report")
-        orders.execute(change)
-    orders.assert_same_result("FETCH ALL report")
-    orders.execute("COMMIT")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repetition checks the privileges")
-def test_subquery_of_a_cursor_keeps_a_revoked_privilege(orders):
-    orders.execute(
-        """BEGIN;
-           GRANT SELECT ON orders TO PUBLIC;
-           DO $$BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO PUBLIC', current_schema); END$$;
-           SET LOCAL ROLE pg_monitor;
            DECLARE report CURSOR FOR
-               SELECT (SELECT created_at::date FROM orders WHERE id = o.id) FROM orders o;
+               SELECT (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o;
            FETCH report;
-           RESET ROLE;
-           REVOKE SELECT ON orders FROM PUBLIC"""
+           SET LOCAL app.region = 'south'"""
     )
     orders.assert_same_result("FETCH report")
-
-
-def test_unread_setting_does_not_repeat_a_subquery(orders):
-    # The coordinator would run the function again, and send its notice.
-    orders.mpp.execute(
-        """CREATE FUNCTION get_limit(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-               AS $$BEGIN RAISE NOTICE 'called'; RETURN 2; END$$;
-           BEGIN;
-           DECLARE report CURSOR FOR SELECT (SELECT max(day) FROM local_orders
-               WHERE id = o.id AND get_limit(quantity) > 0 AND region = 'north') FROM orders o;
-           FETCH report;
-           SET LOCAL lock_timeout = '5s';
-           SET LOCAL app.step = 2"""
-    )
-    notices = []
-    orders.mpp.add_notice_handler(notices.append)
-    orders.mpp.execute("FETCH report")
-    assert not notices
-    orders.mpp.execute("SET LOCAL TimeZone = 'Asia/Tokyo'; FETCH report")
-    assert notices

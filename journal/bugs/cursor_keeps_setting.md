@@ -13,16 +13,11 @@
   were returned, because their values change. PostgreSQL has no cheap test for a changed setting either.
 - **Also fixed:** `FETCH 0` declared that all rows would be read, so the next fetch could raise the error of
   a later row.
-- **Subqueries:** Deferring a correlated subquery would run it on the coordinator for each row of every such cursor.
-  The engine therefore returns both the column and its operands. Each fetch compares the role and the session's
-  settings with those of the first. Only if they differ does PostgreSQL compute the column from the operands.
-- **Cost:** After a change of a setting that the column may read, up to one scan for each row.
-- **Open:** A whole column keeps its settings if it has an uncorrelated subquery that may read one, or both a subquery and
-  a volatile or set-returning function. PostgreSQL keeps only the subquery's result.
-- **Tried:** Running such a column again gave the subquery the new settings, a new wrong value. Running its plan from the
-  first row until all subplans had started was exact, but moved ordinary reports to the coordinator without any SET:
-  over 10 s instead of 0.1 s. The old settings cannot be restored, because a custom one cannot become undefined again.
-- **Also open:** The column's plan checks the table privileges again, so a fetch after both a REVOKE and a changed
-  setting raises 42501. Skipping that check is unsafe, because the plan may inline a function that was replaced since.
-- **Test:** `tests/test_cursor_settings.py`, with the expected failures of
-  `test_uncorrelated_subquery_keeps_its_first_result` and `test_subquery_of_a_cursor_keeps_a_revoked_privilege`.
+- **Open:** A column that has a subquery keeps the settings of the first fetch, as do the other columns of that
+  list. Deferring a correlated subquery would run it on the coordinator for each row.
+- **Tried and undone:** The engine returned such a column and its operands, and PostgreSQL computed it again after a
+  setting had changed. That gave new wrong values below sorts and windows and for uncorrelated subqueries, a crash for
+  UNION ALL, and one scan for each row in loops that set anything. Running the column's plan from the first row on kept
+  uncorrelated results exact, but took over 10 s instead of 0.1 s without any SET.
+- **Test:** `tests/test_cursor_settings.py`, with the expected failure
+  `test_subquery_of_a_cursor_follows_a_changed_setting`.

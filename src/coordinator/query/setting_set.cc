@@ -66,13 +66,6 @@ void SettingSet::add_tree_reads(void* tree) {
   visit_descendants(tree, [&](Node* node, Index) { add_node_reads(node); });
 }
 
-std::vector<std::string> SettingSet::list_names() const {
-  std::vector<std::string> names = names_;
-  if (has_builtin_inputs_)
-    names.insert(names.end(), std::begin(kBuiltinInputs), std::end(kBuiltinInputs));
-  return names;
-}
-
 bool SettingSet::has_setting(std::string_view name) const {
   const auto is_name = [&](std::string_view other) { return absl::EqualsIgnoreCase(name, other); };
   return has_all_ || std::ranges::any_of(names_, is_name) ||

@@ -16,8 +16,6 @@ class SettingSet {
   void add_tree_reads(void* tree);
 
   [[nodiscard]] bool has_setting(std::string_view name) const;
-  // Omits the settings whose names are computed.
-  [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] bool is_empty() const {
     return !has_all_ && !has_builtin_inputs_ && names_.empty();
   }

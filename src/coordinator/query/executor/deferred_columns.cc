@@ -7,16 +7,11 @@
 #include <functional>
 #include <vector>
 
-#include "coordinator/query/executor/setting_reads.h"
-#include "coordinator/query/planning/scan_reduction.h"
-
 extern "C" {
 #include "access/htup_details.h"
 #include "executor/executor.h"
 #include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
-#include "rewrite/rewriteManip.h"
-#include "tcop/pquery.h"
 #include "utils/lsyscache.h"
 }
 
@@ -114,8 +109,6 @@ int append_result_column(const Operand& operand) {
     Query* reader = level->reader->query;
     int index = level->entry_index;
     if (reader->setOperations != nullptr) {
-      // An existing column of a branch has the same number in the set operation.
-      if (level == operand.level && operand.column_number != 0) continue;
       index = append_union_column(reader, reader->setOperations, index, value);
     }
     Node* column = make_column_reference(index, number, value);
@@ -137,47 +130,6 @@ Node* make_case(List* branches, Node* default_value) {
 bool is_mutable(Node* expression) {
   return expression != nullptr &&
          call_postgres([&] { return contain_mutable_functions(expression); });
-}
-
-// Returns whether an expanded column calls a user-defined function or scans a table for each row.
-bool is_expensive(Node* node) {
-  // The Query that computes a whole column has no join tree yet.
-  if (IsA(node, Query) && as<Query>(node)->jointree != nullptr) {
-    if (!is_correlated(node)) return false;
-    if (as<Query>(node)->rtable != NIL) return true;
-  }
-  return calls_mutable_user_function(node) || has_child(node, is_expensive);
-}
-
-struct RowValues {
-  List* expressions = NIL;
-  int depth = 0;
-};
-
-// Moves the columns and aggregates of an expression's own level to the RowValues `context`, and
-// refers to them as columns of range table entry 1. C-style code.
-Node* extract_row_values(Node* node, void* context) {
-  auto& values = *as<RowValues>(context);
-  if (node == nullptr) return nullptr;
-  if (IsA(node, Query)) {
-    ++values.depth;
-    node = as_node(query_tree_mutator_impl(as<Query>(node), extract_row_values, context, 0));
-    --values.depth;
-    return node;
-  }
-  const auto depth = static_cast<Index>(values.depth);
-  const bool is_row_value =
-      (IsA(node, Var) && as<Var>(node)->varlevelsup == depth) ||
-      (IsA(node, Aggref) && as<Aggref>(node)->agglevelsup == depth) ||
-      (IsA(node, GroupingFunc) && as<GroupingFunc>(node)->agglevelsup == depth) ||
-      (IsA(node, WindowFunc) && depth == 0);
-  if (!is_row_value) return expression_tree_mutator_impl(node, extract_row_values, context);
-  Node* value = copy_node(node);
-  IncrementVarSublevelsUp(value, -values.depth, values.depth);
-  values.expressions = lappend(values.expressions, value);
-  Node* column = make_column_reference(1, list_length(values.expressions), value);
-  as<Var>(column)->varlevelsup = depth;
-  return column;
 }
 
 // PostgreSQL computes the select list below a sort at the first fetch, too.
@@ -209,13 +161,10 @@ class ColumnExpansion {
   // Returns null unless the column has a stable function and can be deferred.
   Node* expand_result_column(int number) {
     Node* expanded = expand_stable_column(top_, number);
-    if (expanded == nullptr || top_.query->sortClause == NIL) return expanded;
-    // Above a sort, PostgreSQL evaluates the volatile columns, and the expensive ones if it expects
-    // a partial read.
-    const bool is_partial = top_.query->limitCount != nullptr ||
-                            (ActivePortal->cursorOptions & CURSOR_OPT_FAST_PLAN) != 0;
-    const bool is_volatile = call_postgres([&] { return contain_volatile_functions(expanded); });
-    return is_volatile || (is_partial && is_expensive(expanded)) ? expanded : nullptr;
+    // Above a sort, PostgreSQL evaluates only the expensive columns.
+    const auto is_expensive = [](Node* node, Index) { return calls_mutable_user_function(node); };
+    return top_.query->sortClause == NIL || has_descendant(expanded, is_expensive) ? expanded
+                                                                                   : nullptr;
   }
 
   // Adds the operands of an expanded `node` to the query, and refers to their result columns.
@@ -301,69 +250,19 @@ class ColumnExpansion {
     if (level.query->setOperations != nullptr) {
       return is_conditional ? nullptr : expand_union(level, as<Var>(expression));
     }
-    // Only such a column is removed from the engine's query, and then evaluated exactly once.
-    const bool is_moved = &level == &top_ && !has_sublink(expression);
-    if (target->ressortgroupref != 0 || (!is_moved && call_postgres([&] {
+    // A copy of a subquery would change the node numbers.
+    if (target->ressortgroupref != 0 || has_sublink(expression) || call_postgres([&] {
           return contain_volatile_functions(expression) || expression_returns_set(expression);
-        }))) {
+        })) {
       return nullptr;
-    }
-    if (has_sublink(expression)) {
-      return is_conditional ? nullptr : expand_subquery_column(level, expression, number);
     }
     expression = as_node(call_postgres([&] { return expression_planner(target->expr); }));
     return expand_expression(level, expression, is_conditional);
   }
 
-  // Returns a SubLink; see DeferredColumns. The engine still computes the column.
-  Node* expand_subquery_column(const QueryLevel& level, Node* expression, int number) {
-    const SettingReads reads = find_setting_reads(expression, level.query);
-    // Running a cached subquery again would give it the new settings.
-    if (!reads.is_in_each_row || reads.is_in_cached_subquery) return nullptr;
-    RowValues values;
-    Query* query = call_postgres([&] {
-      Query* result = makeNode(Query);
-      result->commandType = CMD_SELECT;
-      result->hasSubLinks = true;
-      result->cteList = copy_node(level.query->cteList);
-      if (call_cpp([&] { return has_outer_reference(result); }) || has_arbitrary_result(result)) {
-        result->cteList = NIL;
-      }
-      result->hasRecursive = level.query->hasRecursive && result->cteList != NIL;
-      Node* value = extract_row_values(copy_node(expression), &values);
-      append_target(result, value);
-      return result;
-    });
-    if (has_outer_reference(query)) return nullptr;
-    const bool has_guard = has_descendant(expression, [](Node* node, Index depth) {
-      return depth == 0 && (IsA(node, CaseExpr) || IsA(node, CoalesceExpr) || IsA(node, BoolExpr));
-    });
-    List* arguments = NIL;
-    const auto add_argument = [&](Node* argument) {
-      arguments = call_postgres([&] { return lappend(arguments, argument); });
-      return argument != nullptr;
-    };
-    foreach_ptr(Node, value, values.expressions) {
-      // A copy of a subquery would change the node numbers.
-      if (has_sublink(value) || !add_argument(expand_expression(level, value, has_guard))) {
-        return nullptr;
-      }
-    }
-    if (!add_argument(make_operand(level, expression, number))) return nullptr;
-    return call_postgres([&] {
-      SubLink* sublink = makeNode(SubLink);
-      sublink->subLinkType = EXPR_SUBLINK;
-      sublink->testexpr = as_node(arguments);
-      sublink->subselect = as_node(query);
-      return as_node(sublink);
-    });
-  }
-
   Node* expand_expression(const QueryLevel& level, Node* node, bool is_conditional) {
     if (IsA(node, Var)) return expand_variable(level, as<Var>(node), is_conditional);
-    if (IsA(node, Aggref) || IsA(node, WindowFunc) || IsA(node, GroupingFunc) ||
-        (IsA(node, FuncExpr) && as<FuncExpr>(node)->funcretset) ||
-        (IsA(node, OpExpr) && as<OpExpr>(node)->opretset)) {
+    if (IsA(node, Aggref) || IsA(node, WindowFunc) || IsA(node, GroupingFunc)) {
       return make_operand(level, node);
     }
     bool is_deferrable = is_scalar_operation(node);
@@ -455,7 +354,7 @@ std::optional<DeferredColumns> defer_stable_columns(Query* query, const List* so
     call_postgres([&] {
       if (expression == nullptr) {
         expression = as_node(makeVarFromTargetEntry(1, target));
-      } else if (query->setOperations == nullptr && !checkExprHasSubLink(as_node(target))) {
+      } else if (query->setOperations == nullptr) {
         target->expr = as<Expr>(make_null_like(as_node(target->expr)));
       }
       expressions = lappend(expressions, expression);

@@ -15,9 +15,6 @@ struct DeferredColumns {
   // table entries and CTEs are unchanged.
   Query* operand_query;
   // One expression for each column of the original query. Its Vars are columns of `operand_query`.
-  // A SubLink stands for a column with a subquery. Its `subselect` computes that column from range
-  // table entry 1, which is yet to be added. Its `testexpr` lists the columns of that entry, and
-  // then the value that the engine has computed.
   List* expressions;
 };
 

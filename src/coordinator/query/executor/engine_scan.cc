@@ -164,8 +164,7 @@ void EngineScan::defer_columns() {
   const std::optional<DeferredColumns> columns =
       defer_stable_columns(get_field<Query>(query_fields_, kQueryField), source_numbers);
   if (!columns) return;
-  projection_ = std::make_unique<FetchProjection>(
-      *columns, state_->ss, std::bind_front(&EngineScan::start_in_postgres, this));
+  projection_ = std::make_unique<FetchProjection>(*columns, state_->ss);
   query_fields_ = call_postgres([&] { return list_copy(query_fields_); });
   lfirst(list_nth_cell(query_fields_, kQueryField)) = columns->operand_query;
   emit_all_columns();
@@ -475,8 +474,7 @@ PlannedStmt* EngineScan::plan_in_postgres(const Query* query) const {
   return statement;
 }
 
-std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* query,
-                                                                 ParamListInfo parameters) {
+std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* query) {
   if (planning_error_) throw Error(planning_error_->get_info());
   if (!saved_plans_.contains(query)) {
     const MemoryContextScope scope(state_->ss.ps.state->es_query_cxt);
@@ -486,8 +484,7 @@ std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* qu
   call_postgres([&] { remove_dropped_permissions(*plan); });
   std::unique_ptr<PostgresStatement> statement;
   context_.run_in_context([&] {
-    statement =
-        std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_, parameters);
+    statement = std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_);
   });
   return statement;
 }
@@ -499,10 +496,8 @@ void EngineScan::save_postgres_plans() {
   // A failed cursor keeps its scans, whose tables may have been dropped since.
   planning_error_ = run_speculatively(
       [&] {
-        std::vector<const Query*> queries;
-        if (projection_) queries = projection_->list_queries();
-        queries.push_back(get_field<Query>(query_fields_, kQueryField));
-        for (const Query* query : queries) saved_plans_[query] = plan_in_postgres(query);
+        const Query* query = get_field<Query>(query_fields_, kQueryField);
+        saved_plans_[query] = plan_in_postgres(query);
       },
       [](const Error& error) {
         return is_evaluation_error(error) || error.get_info().sqlstate == "XX000";
@@ -736,7 +731,6 @@ void EngineScan::finish() {
   query_.reset();
   stop_query();
   finish_postgres_statements();
-  if (projection_) projection_->finish_statements();
 }
 
 bool EngineScan::prepare_explained_plan() {

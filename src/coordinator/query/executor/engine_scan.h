@@ -148,8 +148,7 @@ class EngineScan {
   void hold_back_next_batch();
   [[nodiscard]] bool can_repeat_after(const Error& error) const;
   PlannedStmt* plan_in_postgres(const Query* query) const;
-  std::unique_ptr<PostgresStatement> start_in_postgres(const Query* query,
-                                                       ParamListInfo parameters = nullptr);
+  std::unique_ptr<PostgresStatement> start_in_postgres(const Query* query);
   void repeat_in_postgres(const Error& error);
   void skip_returned_rows(ReturnedRows& rows, const Error& error);
   bool fetch_new_batch(Batch& batch);

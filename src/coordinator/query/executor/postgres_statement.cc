@@ -37,15 +37,14 @@ TupleTableSlot* run_limited_recursion(PlanState* node) {
 }  // namespace
 
 PostgresStatement::PostgresStatement(PlannedStmt* statement, EState* parent,
-                                     ResourceOwner parent_owner, ParamListInfo parameters)
+                                     ResourceOwner parent_owner)
     : owner_(call_postgres(
           [&] { return ResourceOwnerCreate(parent_owner, "mpp PostgreSQL statement"); })) {
   call_with_own_resources([&] {
     MemoryContext caller_context = MemoryContextSwitchTo(parent->es_query_cxt);
-    query_ = CreateQueryDesc(statement, parent->es_sourceText, parent->es_snapshot,
-                             parent->es_crosscheck_snapshot, None_Receiver,
-                             parameters != nullptr ? parameters : parent->es_param_list_info,
-                             parent->es_queryEnv, parent->es_instrument);
+    query_ = CreateQueryDesc(
+        statement, parent->es_sourceText, parent->es_snapshot, parent->es_crosscheck_snapshot,
+        None_Receiver, parent->es_param_list_info, parent->es_queryEnv, parent->es_instrument);
     ExecutorStart(query_, parent->es_top_eflags & (EXEC_FLAG_EXPLAIN_ONLY | EXEC_FLAG_WITH_NO_DATA |
                                                    EXEC_FLAG_EXPLAIN_GENERIC));
     MemoryContextSwitchTo(caller_context);
@@ -102,17 +101,6 @@ void PostgresStatement::limit_recursion() {
     }
     MemoryContextSwitchTo(caller_context);
   });
-}
-
-Datum PostgresStatement::compute_value(bool& is_null) {
-  Datum value = 0;
-  call_with_own_resources([&] {
-    MemoryContext caller_context = MemoryContextSwitchTo(query_->estate->es_query_cxt);
-    ExecReScan(query_->planstate);
-    value = slot_getattr(ExecProcNode(query_->planstate), 1, &is_null);
-    MemoryContextSwitchTo(caller_context);
-  });
-  return value;
 }
 
 TupleTableSlot* PostgresStatement::fetch_row(int reader_index) {

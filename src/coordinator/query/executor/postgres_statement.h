@@ -17,8 +17,7 @@ namespace mpp {
 // the parent, neither finish() nor abandon() need be called.
 class PostgresStatement {
  public:
-  PostgresStatement(PlannedStmt* statement, EState* parent, ResourceOwner parent_owner,
-                    ParamListInfo parameters = nullptr);
+  PostgresStatement(PlannedStmt* statement, EState* parent, ResourceOwner parent_owner);
 
   // The plan runs once, however many readers it has. All are created before the first one reads.
   // A reader evaluates up to `max_row_count` rows at once.
@@ -26,8 +25,6 @@ class PostgresStatement {
   // Makes a recursive CTE raise 0A000 after so much work that it may be unbounded.
   // Precondition: no row was read.
   void limit_recursion();
-  // Runs a plan of one row and column again. The result is valid until the next call.
-  Datum compute_value(bool& is_null);
   [[nodiscard]] QueryDesc* get_query_descriptor() const { return query_; }
   void finish();
   // Releases the resources of a plan that may have failed, without running it further.

@@ -9,12 +9,11 @@
 #include <vector>
 
 #include "coordinator/query/setting_set.h"
-#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"
+#include "access/transam.h"
 #include "catalog/pg_proc.h"
-#include "catalog/pg_trigger.h"
 #include "utils/builtins.h"
 #include "utils/catcache.h"
 #include "utils/fmgroids.h"
@@ -68,18 +67,6 @@ FunctionSource read_function_source(Oid function_oid, char volatility) {
   return body;
 }
 
-void append_row_triggers(const Query& query, List*& function_oids) {
-  const OpenRelation table(
-      list_nth_node(RangeTblEntry, query.rtable, query.resultRelation - 1)->relid, NoLock);
-  if (table->trigdesc == nullptr) return;
-  for (const Trigger& trigger :
-       std::span(table->trigdesc->triggers, table->trigdesc->numtriggers)) {
-    if (TRIGGER_FOR_ROW(trigger.tgtype) && !TRIGGER_FOR_AFTER(trigger.tgtype)) {
-      call_postgres([&] { append_function(trigger.tgfoid, &function_oids); });
-    }
-  }
-}
-
 void append_tree_calls(void* tree, List*& function_oids, List*& settings) {
   visit_descendants(tree, [&](Node* node, Index) {
     call_postgres([&] {
@@ -118,7 +105,7 @@ const char* resolve_setting_name(const std::string& word) {
     if (word == keyword) return name;
   }
   const bool is_setting =
-      word.empty() || word.find('.') != std::string::npos ||
+      word.find('.') != std::string::npos ||
       call_postgres([&] { return GetConfigOption(word.c_str(), true, false); }) != nullptr;
   return is_setting ? word.c_str() : nullptr;
 }
@@ -132,6 +119,7 @@ void append_source_settings(std::string_view source, List*& settings) {
   for (const RE2* pattern : {&command_pattern, &call_pattern}) {
     std::string_view remainder = source;
     for (std::string word; RE2::FindAndConsume(&remainder, *pattern, &word);) {
+      if (word.empty()) continue;
       absl::AsciiStrToLower(&word);
       if (const char* name = resolve_setting_name(word)) {
         call_postgres([&] { append_setting(name, settings); });
@@ -167,11 +155,6 @@ std::string collect_stable_reads(void* tree, SettingSet& settings) {
 List* list_changed_settings(Query* statement) {
   List* settings = NIL;
   List* function_oids = NIL;
-  visit_descendants(statement, [&](Node* node, Index) {
-    if (IsA(node, Query) && as<Query>(node)->resultRelation != 0) {
-      append_row_triggers(*as<Query>(node), function_oids);
-    }
-  });
   append_tree_calls(statement, function_oids, settings);
   for (int index = 0; index < list_length(function_oids); ++index) {
     const Oid function_oid = list_nth_oid(function_oids, index);
@@ -182,17 +165,6 @@ List* list_changed_settings(Query* statement) {
     append_source_settings(body.source, settings);
   }
   return settings;
-}
-
-std::vector<std::string> list_read_settings(void* tree) {
-  static const RE2 read_pattern(R"((?i)\bcurrent_setting\s*\(\s*'+([\w.]+)')", RE2::Latin1);
-  SettingSet settings;
-  const std::string sources = collect_stable_reads(tree, settings);
-  std::vector<std::string> names = settings.list_names();
-  std::string_view remainder = sources;
-  for (std::string name; RE2::FindAndConsume(&remainder, read_pattern, &name);)
-    names.push_back(name);
-  return names;
 }
 
 bool reads_any_setting(void* tree, const List* changed_settings) {

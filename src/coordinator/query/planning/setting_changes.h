@@ -1,20 +1,13 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "coordinator/query/postgres_tree.h"
 
 namespace mpp {
 
 // Returns a String for each setting that `statement` may change between two of its rows: by
-// set_config(), or by a volatile function or BEFORE ROW trigger whose source has such a call, SET
+// set_config(), or by a volatile function whose source has such a call, SET
 // or RESET. An empty name stands for any setting. Throws PostgresError.
 List* list_changed_settings(Query* statement);
-
-// Returns the settings that the stable functions of `tree` may read, unless they compute the name.
-// Throws PostgresError.
-std::vector<std::string> list_read_settings(void* tree);
 
 // Returns whether `tree` may read one of `changed_settings`. C-style code.
 bool reads_any_setting(void* tree, const List* changed_settings);
