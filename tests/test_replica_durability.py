@@ -301,6 +301,28 @@ def test_returning_node_repairs_a_file_that_was_copied_damaged(start_cluster):
     assert cluster.execute(READ_NOTES.format("notes")) == [(20000, 200010000)]
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the repair waits for mpp.repair_delay")
+def test_returning_node_supplies_a_file_beside_a_lost_one(start_cluster):
+    cluster = start_cluster(3, {**SETTINGS, "mpp.repair_delay": "8s"}, has_mirrors=True)
+    for table in ("notes", "drafts"):
+        cluster.execute(CREATE_NOTES.format(table))
+    cluster.execute(INSERT_NOTES.format("notes", 1, 20000))
+    damaged, intact, spare = sorted(cluster.data_nodes, key=lambda n: not list_segment_files(n))
+    intact.kill()
+    wait_for_removal(cluster, intact)
+    cluster.execute(INSERT_NOTES.format("drafts", 1, 20000))
+    for path in list_segment_files(damaged):
+        flip_middle_bit(path)
+    wait_for_damaged_replicas(cluster, [damaged, spare])
+    cluster.execute("ALTER SYSTEM SET mpp.repair_delay = '1h'")
+    cluster.execute("SELECT pg_reload_conf()")
+    start_node(cluster, intact)
+    update = "UPDATE notes SET note = reverse(note) RETURNING 1"
+    wait_until(
+        lambda: cluster.execute(update), timeout=10, ignored_errors=(psycopg.errors.DataCorrupted,)
+    )
+
+
 def test_leader_gets_a_repaired_file_beside_a_lost_one(start_cluster):
     cluster = start_cluster(2, {**SETTINGS, "mpp.scrub_pause": "1s"}, has_mirrors=True)
     leader, follower = cluster.data_nodes
