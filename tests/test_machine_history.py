@@ -136,3 +136,23 @@ def test_cluster_continues_on_one_side_of_a_partition_among_the_data_nodes(machi
         wait_until(lambda: machines.execute(update) == [], ignored_errors=(psycopg.Error,))
         rows = wait_until(lambda: machines.execute(query), ignored_errors=(psycopg.Error,))
     assert rows == [(99998,)]
+
+
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="no connected nodes have every shard")
+@pytest.mark.parametrize("mirror_count", [1])
+def test_planned_stop_beside_a_cut_link_fails_no_write(machines):
+    hosts = list(map(get_host, machines.data_nodes))
+    machines.execute("CREATE TABLE parcels AS SELECT id FROM generate_series(1, 99999) id")
+    insertion = "SET statement_timeout = '10s'; INSERT INTO parcels SELECT id + 1 FROM parcels"
+
+    def wait_for_insertion(timeout):
+        wait_until(
+            lambda: machines.execute(insertion) == [],
+            timeout=timeout,
+            ignored_errors=(psycopg.OperationalError,),
+        )
+
+    with machines.network.drop_packets(list(itertools.permutations(hosts[:2]))):
+        wait_for_insertion(60)
+        machines.run_mppctl("stop", machines.data_nodes[2], check=False)
+        wait_for_insertion(5)

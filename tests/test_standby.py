@@ -144,8 +144,13 @@ def test_terminated_commit_reaches_no_node(hosts):
     connection.close()
 
 
-def test_postmaster_death_during_the_wait_for_the_standby_is_no_panic(hosts):
-    connection, commit = begin_unreplicated_commit(hosts)
+@pytest.mark.parametrize(
+    "last_statement",
+    ["SELECT", f"ROLLBACK; BEGIN; CREATE TEMP TABLE drafts (id int); COMMIT; BEGIN; {DEPOSIT}"],
+    ids=["plain", "temporary_schema"],
+)
+def test_postmaster_death_during_the_wait_for_the_standby_is_no_panic(hosts, last_statement):
+    connection, commit = begin_unreplicated_commit(hosts, last_statement)
     pids = list(hosts.coordinator.get_process_titles())
     os.kill(hosts.coordinator.get_pid(), signal.SIGKILL)
     assert isinstance(commit.exception(timeout=60), psycopg.OperationalError)

@@ -318,6 +318,19 @@ def test_upgrade_makes_a_referenced_table_logged(upgraded, release, method):
 
 @pytest.mark.previous_release
 def test_table_that_cannot_become_logged_does_not_block_the_upgrade(upgraded):
+    assert "stays unlogged" in upgrade_unlogged_tables_beside_a_publication(upgraded)
+    assert upgraded.execute("TABLE kinds") == [(1,)]
+
+
+@pytest.mark.previous_release
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the publication prevents it")
+def test_upgrade_makes_a_referenced_table_logged_beside_a_publication(upgraded):
+    upgrade_unlogged_tables_beside_a_publication(upgraded)
+    query = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
+    assert upgraded.fetch_value(query) == "p"
+
+
+def upgrade_unlogged_tables_beside_a_publication(upgraded):
     start_previous_release(upgraded, release="0.2.0")
     upgraded.execute("""
         CREATE UNLOGGED TABLE kinds (id int PRIMARY KEY);
@@ -325,8 +338,7 @@ def test_table_that_cannot_become_logged_does_not_block_the_upgrade(upgraded):
         CREATE UNLOGGED TABLE child (id int REFERENCES lookup);
         CREATE PUBLICATION feed FOR ALL TABLES; INSERT INTO kinds VALUES (1)""")
     run_previous_mppctl(upgraded, "stop", release="0.2.0")
-    assert "stays unlogged" in run_mppctl("start", "--dir", upgraded.directory).stderr
-    assert upgraded.execute("TABLE kinds") == [(1,)]
+    return run_mppctl("start", "--dir", upgraded.directory).stderr
 
 
 @pytest.mark.previous_release

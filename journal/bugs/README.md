@@ -21,6 +21,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A restore wrote to the original's tablespace](backup_tablespace_race.md)
 - [A backup lacked shards of its own map](backup_unpublished_split.md)
 - [One faulty replica failed or hung every backup](backup_with_faulty_replica.md)
+- [A backup ignored its base after a change of the leader](base_backup_of_another_replica.md)
 - [A backup took over a wrong file from its base](base_backup_with_exchanged_file.md)
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
@@ -54,7 +55,6 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A cursor fails after its view is dropped](cursor_of_dropped_view_fails.md)
 - [A cursor misreads a partition that its session has detached](cursor_reads_detached_partition.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
-- [A cursor over UNION ALL with a subquery column crashes the coordinator](cursor_union_subquery_crash.md)
 - [With two nodes, a cut link stalled the writers once for each shard](cut_link_stalls_each_shard.md)
 - [With `mpp.slow_flush_latency = 0`, a cut link stopped writes until its repair](cut_link_without_slow_node_eviction.md)
 - [Without a spare node, a cut link stopped writes until its repair](cut_link_without_spare_node.md)
@@ -280,6 +280,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
+- [A planned stop beside a cut link fails statements (open)](stop_beside_cut_link.md)
 - [`mppctl stop --node` stopped the last copy of the replicated tables](stop_ignores_replicated_shard.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
 - [A subquery below a coordinator join computes its unused columns (open)](subplan_computes_unused_column.md)
@@ -289,6 +290,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A tablespace kept a standby from being attached again](tablespace_blocks_attachment.md)
 - [A local standby truncated the coordinator's files](tablespace_shared_with_standby.md)
 - [An orphaned temporary table blocked temporary heap tables](temporary_orphan_blocks_heap.md)
+- [A committing session with a temporary table panicked when its postmaster died](temporary_schema_panics_at_exit.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)

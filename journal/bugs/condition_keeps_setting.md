@@ -6,8 +6,8 @@
 - **Cause:** The stable part of the condition is evaluated once, before the data nodes filter the rows.
 - **Fix:** The planner searches the statement for `set_config()`, and the sources of its volatile functions
   also for SET and RESET. If it finds one, PostgreSQL's executor evaluates the expressions that may read
-  that setting, and a
-  modification does not read ahead. A comparison with an indexed column stays on the nodes, because an index scan also
+  that setting, and a modification does not read ahead.
+  A comparison with an indexed column stays on the nodes, because an index scan also
   computes its key once.
 - **Rejected:** Assuming that every volatile function or trigger changes a setting. A filter such as
   `created_at > now() - interval '1 day'` would then send the whole table to the coordinator. So did a first version that

@@ -26,6 +26,7 @@ extern "C" {
 #include "commands/tablecmds.h"
 #include "replication/logicalworker.h"
 #include "storage/ipc.h"
+#include "storage/proc.h"
 #include "utils/guc.h"
 #include "utils/resowner.h"
 #include "utils/snapmgr.h"
@@ -201,6 +202,7 @@ void run_phase_two(Gxid gxid, std::vector<NodeIndex> participants, bool is_commi
 }
 
 bool is_in_commit_callback = false;
+bool has_committed_temporary_schema = false;
 
 // A commit whose position the nodes have yet to store.
 struct UnstoredCommit {
@@ -227,15 +229,25 @@ void store_commit_after_lock_release(ResourceReleasePhase phase, bool /*is_commi
 // handlers would then try to abort the committed transaction, which is a PANIC, and would release
 // its locks although the standby may lack the commit. The exit handler ends the process before
 // those run.
-void install_commit_callbacks() {
-  static bool is_installed = false;
-  if (std::exchange(is_installed, true)) return;
-  RegisterResourceReleaseCallback(store_commit_after_lock_release, nullptr);
+void install_exit_handler() {
   before_shmem_exit(
       [](int, Datum) {
         if (is_in_commit_callback) _exit(2);
       },
       0);
+}
+
+void install_commit_callbacks() {
+  static bool is_installed = false;
+  if (!std::exchange(is_installed, true)) {
+    RegisterResourceReleaseCallback(store_commit_after_lock_release, nullptr);
+    install_exit_handler();
+  }
+  // The commit of the temporary schema has added another handler that aborts. The newest runs
+  // first.
+  static bool is_reinstalled = false;
+  if (has_committed_temporary_schema && !std::exchange(is_reinstalled, true))
+    install_exit_handler();
 }
 
 // Subtransactions are numbered in the order of their start, so those from `first_id` on are the one
@@ -372,6 +384,7 @@ void prepare_two_phase_decision() {
 
 void end_transaction(bool is_committed) noexcept {
   is_in_commit_callback = is_committed;
+  if (is_committed && OidIsValid(MyProc->tempNamespaceId)) has_committed_temporary_schema = true;
   TransactionState finished = std::exchange(state, {});
   const bool is_replicated = finish_commit_replication(is_committed);
   if (is_replicated) run_phase_two(finished.context.gxid, finished.participants, is_committed);
