@@ -11,4 +11,8 @@ counted as synchronized, and the replicas that had replaced them were dropped. T
 target, an unsplit replica, or salvaged files. Such a return reads the reused files once, before the commits are paused.
 A return within `mpp.repair_delay` removes nothing, and still reads none.
 
+**Remainder.** The review of the fix paused the node during a plain rejoin, and the later copy took over its unread files.
+A verifying copy now discards what an unverifying one has staged (`VerifyingCopyTakesOverNoUnverifiedFile`), and fetches
+those files again.
+
 **Test.** `test_returning_node_verifies_its_files_before_it_displaces_a_replica` in `tests/test_replica_durability.py`.

@@ -146,7 +146,7 @@ void ReplicaService::finish_round(const Requester& requester, NewReplicas replic
 }
 
 void ReplicaService::handle(const Requester& requester, CopyReplica request) {
-  staging_.begin_round(request.replica);
+  staging_.begin_round(request.replica, request.verifies_local_files);
   submit(request.is_last_round ? last_round_threads_ : background_threads_, requester,
          [this, requester, request] { copy_replica(requester, request); });
 }

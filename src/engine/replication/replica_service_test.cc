@@ -141,6 +141,16 @@ TEST_F(ReplicaServiceTest, CopyReplacesOnlyADamagedFileAndRefusesADamagedSource)
   EXPECT_EQ(get_sqlstate([&] { copy_replica(spare, 3); }), sqlstate::kDataCorrupted);
 }
 
+TEST_F(ReplicaServiceTest, VerifyingCopyTakesOverNoUnverifiedFile) {
+  insert_on_both(make_random_accounts(0, 5000));
+  for (const auto& entry : std::filesystem::directory_iterator(follower.options.segment_directory))
+    std::fstream(entry.path()).seekp(5000) << "damage";
+  const CopyReplica interrupted{.replica = {0, 2}, .source = {0, replica.replica_id}};
+  ASSERT_EQ(follower.call<ReplicaBuildReply>(interrupted).byte_count, 0);
+  EXPECT_GT(copy_replica(follower, 3, /*verifies_local_files=*/true), 0);
+  expect_same_rows(follower, take_snapshot());
+}
+
 TEST_F(ReplicaServiceTest, DamagedPartIsRebuiltFromTheUnsplitReplicaOfAThirdNode) {
   insert_on_both(make_random_accounts(0, 20000));
   const ShardReplica part{1, 2};

@@ -12,11 +12,14 @@ StagingArea::Build& StagingArea::get_build(ShardReplica build) {
   return entry->second;
 }
 
-void StagingArea::begin_round(ShardReplica build) {
+void StagingArea::begin_round(ShardReplica build, bool verifies_files) {
   const MutexLock lock(mutex_);
   ReplicaId& replica_id = builds_[build.shard_id].replica_id;
   replica_id = std::max(replica_id, build.replica_id);
-  get_build(build).used_keys.clear();
+  Build& state = get_build(build);
+  if (verifies_files && !state.verifies_files) state.entries.clear();
+  state.verifies_files = verifies_files;
+  state.used_keys.clear();
 }
 
 StagingArea::Entry StagingArea::get_or_make_entry(ShardReplica build, const std::string& key,

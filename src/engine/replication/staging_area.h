@@ -17,7 +17,8 @@ class StagingArea {
  public:
   using Entry = SharedSegmentParts;
 
-  void begin_round(ShardReplica build);
+  // A build that verifies its files takes over no segments of one that did not.
+  void begin_round(ShardReplica build, bool verifies_files = false);
   // Returns the entry for `key`. If there is none, calls `make_entry`, which may return null.
   Entry get_or_make_entry(ShardReplica build, const std::string& key,
                           absl::FunctionRef<Entry()> make_entry);
@@ -33,6 +34,7 @@ class StagingArea {
 
   struct Build {
     ReplicaId replica_id = 0;
+    bool verifies_files = false;
     Clock::time_point last_use_time;
     std::map<std::string, Entry> entries;
     std::set<std::string> used_keys;
