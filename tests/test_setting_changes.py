@@ -94,3 +94,12 @@ def test_other_volatile_function_leaves_the_condition_on_the_nodes(orders, comma
     condition = f"cost < {BUDGET} + get_budget() AND to_timestamp(cost) < now() - interval '1 day'"
     plan = orders.mpp.execute(f"EXPLAIN SELECT run_command() FROM orders WHERE {condition}")
     assert "MppQuery" in str(plan.fetchall())
+
+
+@pytest.mark.parametrize("name", ["search_path", "role", "timezone"])
+def test_current_date_reads_only_the_time_zone(orders, name):
+    plan = orders.mpp.execute(
+        f"""EXPLAIN SELECT set_config('{name}', '', true) FROM orders
+            WHERE date '2020-01-01' + cost < current_date"""
+    )
+    assert ("MppQuery" in str(plan.fetchall())) == (name != "timezone")

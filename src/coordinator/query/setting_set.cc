@@ -51,6 +51,11 @@ void SettingSet::add_node_reads(Node* node) {
     if (name != nullptr) names_.emplace_back(name);
     return;
   }
+  // The date and time functions precede the others in that enumeration.
+  if (IsA(node, SQLValueFunction) && as<SQLValueFunction>(node)->op <= SVFOP_LOCALTIMESTAMP_N) {
+    names_.emplace_back("TimeZone");
+    return;
+  }
   has_builtin_inputs_ |=
       IsA(node, SQLValueFunction) || IsA(node, JsonConstructorExpr) || IsA(node, JsonExpr);
   const auto add_function = [](Oid function_oid, void* context) {
