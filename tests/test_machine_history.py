@@ -142,7 +142,8 @@ def test_cluster_continues_on_one_side_of_a_partition_among_the_data_nodes(machi
 @pytest.mark.parametrize("mirror_count", [1])
 def test_planned_stop_beside_a_cut_link_fails_no_write(machines):
     hosts = list(map(get_host, machines.data_nodes))
-    machines.execute("CREATE TABLE parcels AS SELECT id FROM generate_series(1, 99999) id")
+    machines.execute("CREATE TABLE parcels (id int) WITH (mpp.distributed_by = 'id')")
+    machines.execute("INSERT INTO parcels SELECT generate_series(1, 2000)")
     insertion = "SET statement_timeout = '10s'; INSERT INTO parcels SELECT id + 1 FROM parcels"
 
     def wait_for_insertion(timeout):
@@ -154,5 +155,7 @@ def test_planned_stop_beside_a_cut_link_fails_no_write(machines):
 
     with machines.network.drop_packets(list(itertools.permutations(hosts[:2]))):
         wait_for_insertion(60)
+        leaders = "SELECT count(DISTINCT node) FROM mpp.shards WHERE is_leader"
+        wait_until(lambda: machines.execute(leaders) == [(2,)])
         machines.run_mppctl("stop", machines.data_nodes[2], check=False)
         wait_for_insertion(5)

@@ -297,6 +297,20 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
     assert set(sqlstates.values()) <= {"08006", "57014"}, sqlstates
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the old catalog has no cast")
+def test_stalled_standby_ignores_no_new_cast(hosts, reader):
+    hosts.wait_for_replay()
+    reader.execute("TABLE counters; SET statement_timeout = '1500ms'")
+    try:
+        with hosts.standby.pause("startup"):
+            hosts.execute("CREATE CAST (int AS text) WITH FUNCTION to_hex(int)")
+            with pytest.raises(psycopg.OperationalError):
+                reader.execute("SELECT 255::text")
+    finally:
+        hosts.execute("DROP CAST (int AS text)")
+        hosts.wait_for_replay()
+
+
 def test_stalled_standby_refuses_a_dropped_role(hosts, reader):
     hosts.execute("CREATE ROLE former")
     hosts.wait_for_replay()

@@ -270,6 +270,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
 - [A stalled standby accepted a dropped or revoked role](stalled_standby_accepts_dropped_role.md)
+- [A stalled standby ignores a new cast between built-in types (open)](stalled_standby_ignores_new_cast.md)
 - [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
