@@ -273,3 +273,23 @@ def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
         ignored_errors=(psycopg.errors.ConnectionFailure,),
     )
     assert rows == expected_rows
+
+
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="it presents its replayed position")
+def test_restarted_standby_with_an_apply_delay_is_promoted(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        hosts.wait_for_replay()
+        hosts.execute("ALTER SYSTEM SET recovery_min_apply_delay = '1h'", hosts.standby)
+        hosts.execute("SELECT pg_reload_conf()", hosts.standby)
+        hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '1s'", hosts.standby)
+        for index in range(5):
+            hosts.execute(f"INSERT INTO notes VALUES ({index})")
+        hosts.coordinator.kill()
+        hosts.standby.kill()
+        hosts.run("start", hosts.standby)
+        query = "SELECT 1 WHERE NOT pg_is_in_recovery()"
+        wait_until(
+            lambda: hosts.execute(query, hosts.standby), timeout=15, ignored_errors=(psycopg.Error,)
+        )

@@ -7,6 +7,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)
 - [A failed allocation left a commit half applied](allocation_failure_in_commit.md)
 - [ALTER TABLE could not validate its rewritten rows](alter_type_row_validation.md)
+- [A restarted standby with an apply delay is not promoted automatically (open)](apply_delay_blocks_promotion.md)
 - [A long array took 400 bytes per element on every node](array_parameter_memory.md)
 - [A correlated min or max ignored its collation](as_of_extremum_collation.md)
 - [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
