@@ -4,7 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from threading import Event
 
 import psycopg
@@ -625,3 +625,36 @@ def test_slow_wal_switch_does_not_stop_the_coordinator(hosts):
     for writer in writers:
         writer.result()
     assert hosts.fetch_balance() == 0
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the votes precede the disk check")
+def test_removed_node_elects_no_old_standby_without_sessions(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        removed_node, stale_node, current_node = hosts.data_nodes
+        with closing(hosts.connect()) as loader, removed_node.pause():
+            wait_for_removal(hosts, removed_node)
+            with stale_node.pause():
+                query = "SELECT 1 FROM mpp.nodes WHERE state = 'down'"
+                wait_until(lambda: len(hosts.execute(query)) == 2)
+                loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
+                hosts.execute("CHECKPOINT")
+                hosts.wait_for_replay()
+                hosts.execute("CHECKPOINT", hosts.standby)
+                old_disk = hosts.standby.copy_disk()
+                hosts.execute("INSERT INTO notes VALUES (2)")
+                for node in (hosts.coordinator, hosts.standby, current_node):
+                    node.kill()
+        hosts.standby.restore_disk(old_disk)
+        with (hosts.standby.data_directory / "postgresql.auto.conf").open("a") as file:
+            file.write("mpp.promotion_delay = '300ms'\nwal_retrieve_retry_interval = '500ms'\n")
+        offset = len(hosts.standby.read_log())
+        hosts.run("start", hosts.standby, "--timeout=1", check=False)
+
+        def has_tried_elections():
+            log = hosts.standby.read_log()[offset:]
+            return "promote request" in log or log.count("could not connect to the primary") > 20
+
+        wait_until(has_tried_elections)
+        assert "promote request" not in hosts.standby.read_log()

@@ -103,3 +103,11 @@ def test_current_date_reads_only_the_time_zone(orders, name):
             WHERE date '2020-01-01' + cost < current_date"""
     )
     assert ("MppQuery" in str(plan.fetchall())) == (name != "timezone")
+
+
+def test_xml_expression_follows_a_changed_setting(orders):
+    orders.assert_same_result(
+        """SELECT set_config('xmlbinary', 'hex', true) FROM orders
+           WHERE cost * 0
+               + strpos(xmlelement(name a, 'abc'::bytea, current_date)::text, 'YWJj') > 0"""
+    )

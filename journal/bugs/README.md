@@ -161,6 +161,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An old coordinator disk served from a stale replica](old_disk_with_stale_replica.md)
 - [An old standby won the election with the WAL of an old coordinator](old_standby_is_elected_through_old_coordinator.md)
 - [A standby with an old disk never caught up](old_standby_never_catches_up.md)
+- [An old standby disk that accepts no sessions wins the votes (open)](old_standby_without_sessions_is_elected.md)
 - [ON_NODES inputs with different line ends failed](on_nodes_mixed_line_ends.md)
 - [An unreadable base failed a backup](on_nodes_with_central_base.md)
 - [An open cursor let a session pass admission](open_cursor_bypasses_admission.md)

@@ -56,8 +56,8 @@ void SettingSet::add_node_reads(Node* node) {
     names_.emplace_back("TimeZone");
     return;
   }
-  has_builtin_inputs_ |=
-      IsA(node, SQLValueFunction) || IsA(node, JsonConstructorExpr) || IsA(node, JsonExpr);
+  has_builtin_inputs_ |= IsA(node, SQLValueFunction) || IsA(node, JsonConstructorExpr) ||
+                         IsA(node, JsonExpr) || IsA(node, XmlExpr);
   const auto add_function = [](Oid function_oid, void* context) {
     SettingSet& settings = *as<SettingSet>(context);
     if (func_volatile(function_oid) != PROVOLATILE_STABLE) return false;
