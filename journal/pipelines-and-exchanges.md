@@ -19,7 +19,7 @@ receivers had quit (9808).
 Only the last was built. All slices still run concurrently, and senders fill their initial windows
 before the receiver starts. Stopping a subtree is then a destructor. The proof is in
 `src/execution/README.md`; `src/engine/query_manager_test.cc` runs six slices on 64 in-process nodes
-with a one-byte window, and `tests/test_backpressure.py` runs real servers with it.
+with a one-byte window, and `tests/queries/test_backpressure.py` runs real servers with it.
 
 ## Scheduling
 

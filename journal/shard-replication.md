@@ -121,5 +121,5 @@ To see what the simulation detects, one rule at a time was removed:
 | The leader epoch is checked after the votes | None of 465 |
 | Vote numbers rise with each activation | None of 465 |
 
-The last two counterexamples need too many coincidences for random faults. `tests/test_write_sets.py` and
-`tests/test_replicas.py` construct them on real servers.
+The last two counterexamples need too many coincidences for random faults. `tests/replication/test_write_sets.py` and
+`tests/replication/test_replicas.py` construct them on real servers.

@@ -5,4 +5,4 @@
 - **Cause:** Admission told statements apart by their timestamp, which all statements of one message
   share.
 - **Fix:** It also compares their portals.
-- **Test:** `test_query_in_the_message_of_a_cursor_is_admitted` in `tests/test_admission.py`.
+- **Test:** `test_query_in_the_message_of_a_cursor_is_admitted` in `tests/queries/test_admission.py`.

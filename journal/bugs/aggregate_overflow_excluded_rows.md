@@ -5,4 +5,4 @@
   excludes.
 - **Cause:** `has_speculative_errors()` assumed that aggregates and windows cannot fail.
 - **Fix:** Such sums, variances, `ntile` and `nth_value` are speculative unless every result is needed.
-- **Test:** `tests/sql_cases/aggregate_overflow_excluded_rows.sql`.
+- **Test:** `tests/queries/sql_cases/aggregate_overflow_excluded_rows.sql`.

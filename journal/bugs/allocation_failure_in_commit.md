@@ -16,4 +16,4 @@ That alone turned most failures into restarts. So where the system can refuse me
 stop with 53200 while 24 MB are left. The first version of that check did not help, because it found free memory
 in one arena of malloc() while another had none; such a system now gets a single arena.
 
-**Test.** `src/storage/table/allocation_failure_test.cc`, `tests/test_refused_memory.py`.
+**Test.** `src/storage/table/allocation_failure_test.cc`, `tests/queries/test_refused_memory.py`.

@@ -5,5 +5,5 @@
   promoted within 40 s, against 6 s without the setting. `pg_promote()` works, and loses nothing.
 - **Cause:** From reading: an unconfirmed standby presents its replayed position to the nodes, which the delay holds back.
 - **Fix:** Open; none was tried.
-- **Test:** `test_restarted_standby_with_an_apply_delay_is_promoted` in `tests/test_succession_recovery.py` is an
+- **Test:** `test_restarted_standby_with_an_apply_delay_is_promoted` in `tests/standby/test_failover_recovery.py` is an
   expected failure.

@@ -5,4 +5,4 @@
 - **Cause:** Each element was an expression of the plan.
 - **Fix:** A list of over 100,000 elements is one encoded batch. Each scanning thread still builds its
   own hash set, outside `mpp.memory_limit`, and such a list prunes no row groups.
-- **Test:** `tests/test_long_lists.py`.
+- **Test:** `tests/queries/test_long_lists.py`.

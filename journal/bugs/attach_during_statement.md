@@ -8,4 +8,4 @@
 - **Cause:** Each scan listed the partitions and children at its first fetch.
 - **Fix:** A scan, and a repetition by PostgreSQL's executor, keep only the members that the plan lists.
 - **Test:** `test_statement_ignores_a_partition_that_is_attached_meanwhile` and
-  `test_cursor_keeps_its_children_and_inlined_functions` in `tests/test_statement_binding.py`.
+  `test_cursor_keeps_its_children_and_inlined_functions` in `tests/queries/test_statement_binding.py`.

@@ -19,4 +19,4 @@
   Locking in the old storage would return rows that the transaction has changed since, and `WHERE CURRENT OF` would
   still fail, only later. Reading the cursor to its end first has the same two faults, and would lock rows of its
   other tables that are never fetched. Mapping every old locator to its copy needs session memory for each row of the table.
-- **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`, `tests/queries/sql_cases/attach_partition_pending_checks.sql`.

@@ -4,4 +4,4 @@
 - **Symptom:** ATTACH PARTITION failed with 0A000.
 - **Cause:** Only the altered table and its children were converted.
 - **Fix:** The attached table is.
-- **Test:** `tests/sql_cases/attach_temporary_expression_index.sql`.
+- **Test:** `tests/queries/sql_cases/attach_temporary_expression_index.sql`.

@@ -6,4 +6,4 @@
 - **Cause:** The addresses came from the configuration, and the replica ids that were checked are equal on all nodes.
 - **Fix:** Each node's index, host and engine port must equal those in `mpp.nodes`, and the server that answers
   must have that index.
-- **Test:** `test_backup_reads_wrong_node` in `tests/test_backup_completeness.py`.
+- **Test:** `test_backup_reads_wrong_node` in `tests/operations/test_backup_completeness.py`.

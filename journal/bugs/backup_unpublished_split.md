@@ -14,4 +14,4 @@ snapshot. The manifest lists these replicas, and `verify-backup` and `restore` f
 backup of 0.2.0 they read the map from the coordinator's file, unless its WAL changes that file;
 `verify-backup` then says that it cannot tell. A pending upgrade is refused.
 
-**Test.** `tests/test_backup_completeness.py`, `test_unfinished_upgrade_is_not_backed_up`.
+**Test.** `tests/operations/test_backup_completeness.py`, `test_unfinished_upgrade_is_not_backed_up`.

@@ -10,4 +10,4 @@ every running node, the backup failed, although the base had it intact.
 **Fix.** If that fails, it is looked up by the content key and the checksum in its name. It is verified as any other reused
 file. Names of releases before 0.2.1 have no checksum, so those files are still copied.
 
-**Test.** `test_incremental_backup_links_the_files_of_another_replica` in `tests/test_backup.py`.
+**Test.** `test_incremental_backup_links_the_files_of_another_replica` in `tests/operations/test_backup.py`.

@@ -14,4 +14,4 @@
 - **Ruled out:** A base from another cluster, because names contain the engine's random incarnation. A repeated
   `restore` continues only with its own backup, and applies its options
   (`test_continued_restore_needs_its_backup_and_applies_its_options`).
-- **Test:** `test_file_of_a_base_with_the_content_of_another_is_not_reused` in `tests/test_upgrade.py`.
+- **Test:** `test_file_of_a_base_with_the_content_of_another_is_not_reused` in `tests/operations/test_upgrade.py`.

@@ -6,4 +6,4 @@
   transaction's own rows.
 - **Fix:** A bulk modification checks all foreign keys once the transaction has written the table. Cost:
   it then locks the referenced rows.
-- **Test:** `tests/sql_cases/bulk_update_cancels_foreign_key_check.sql`, `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/queries/sql_cases/bulk_update_cancels_foreign_key_check.sql`, `tests/writes/test_writes_on_nodes.py`.

@@ -9,4 +9,4 @@
   evaluates the values before the plan routes the rows, so it also computes those of the rows that stay. If a
   generation expression calls a user-defined function, such a statement therefore runs on the coordinator, at
   that path's speed.
-- **Test:** `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`.

@@ -7,4 +7,4 @@
 - **Fix:** The claim of a row tells which assigned columns of foreign keys it changes, and whether its old version
   is the transaction's own. The nodes report only the values that PostgreSQL would check. The plan's encoding
   has new fields.
-- **Test:** `tests/test_kept_references.py`.
+- **Test:** `tests/writes/test_kept_references.py`.

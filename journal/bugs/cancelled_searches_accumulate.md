@@ -10,4 +10,4 @@ which competed for its processors and kept their rows in memory.
 **Fix.** A new long search waits, and can be cancelled, while two searches of cancelled queries per executor thread still run.
 That delays the long searches of other sessions too. Limiting all long searches would have let one live query block them.
 
-**Test.** `test_cancelled_searches_do_not_accumulate` in `tests/test_slow_expressions.py`.
+**Test.** `test_cancelled_searches_do_not_accumulate` in `tests/queries/test_slow_expressions.py`.

@@ -5,4 +5,4 @@
   instead of raising 40001.
 - **Cause:** Bulk modifications ignored the executor's crosscheck snapshot.
 - **Fix:** PostgreSQL's plan runs if there is one. Cost: such a statement runs on the coordinator.
-- **Test:** `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`.

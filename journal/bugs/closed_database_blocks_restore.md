@@ -6,4 +6,4 @@
 - **Cause:** A standby keeps the marker of 0.1.0, which was taken to mean that every database must be upgraded.
 - **Fix:** The update of the extension always skips such a database with a message. Only the upgrade of the stored
   tables, while it is pending, insists on all databases.
-- **Test:** `test_closed_database_blocks_restore` in `tests/test_upgrade.py`.
+- **Test:** `test_closed_database_blocks_restore` in `tests/operations/test_upgrade.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** With an ICU collation, the result was not the extreme, from 10,000 rows on.
 - **Cause:** The scan's threshold ignored the aggregate's collation.
 - **Fix:** Such an aggregate has no threshold, and reads all row groups.
-- **Test:** `test_extremes_skip_no_row_group` in `tests/test_collated_extremes.py`.
+- **Test:** `test_extremes_skip_no_row_group` in `tests/queries/test_collated_extremes.py`.

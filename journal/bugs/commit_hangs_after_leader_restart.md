@@ -12,4 +12,4 @@ and the restarted leader does not answer probes for a transaction that it has no
 lost for `mpp.peer_timeout`.
 
 **Test.** `test_commit_ends_if_its_leader_loses_the_write_set_in_a_restart` in
-`tests/test_write_sets.py`.
+`tests/replication/test_write_sets.py`.

@@ -13,4 +13,4 @@
   whose clients need a definite outcome. A client without a timeout therefore waits for the nodes, as it
   does for PostgreSQL's synchronous standby. A round trip before the decision would slow down every
   commit, and a node could still fail right after it.
-- **Test:** `tests/test_commit_quorum.py`, `test_commit_that_waits_for_its_nodes_blocks_no_reader_and_times_out`.
+- **Test:** `tests/transactions/test_commit_quorum.py`, `test_commit_that_waits_for_its_nodes_blocks_no_reader_and_times_out`.

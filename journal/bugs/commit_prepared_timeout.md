@@ -7,4 +7,4 @@
   waits of two-phase statements.
 - **Fix:** They are blocked before all three statements, also while the standby is detached, because
   it may be attached meanwhile.
-- **Test:** `tests/test_commit_fence.py`, `test_cancel_acknowledges_no_two_phase_statement`.
+- **Test:** `tests/transactions/test_commit_fence.py`, `test_cancel_acknowledges_no_two_phase_statement`.

@@ -10,4 +10,4 @@ Found by the independent test of the operator's tools.
 compare-and-set, and the list is compared again before a node is stopped. A session lock on the coordinator
 would not survive its restart.
 
-**Test.** `tests/test_resize_recovery.py`.
+**Test.** `tests/replication/test_resize_recovery.py`.

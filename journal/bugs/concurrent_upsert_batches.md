@@ -8,4 +8,4 @@
   excluded.c` also counted as no change outside the arbiter.
 - **Fix:** Only the rows without a locator are looked up again, and such an assignment counts as a
   change. Early insertion stays, since removing it costs a round trip per row.
-- **Test:** `tests/test_row_read_ahead.py`, `tests/sql_cases/upsert_frees_second_key.sql`.
+- **Test:** `tests/writes/test_row_read_ahead.py`, `tests/queries/sql_cases/upsert_frees_second_key.sql`.

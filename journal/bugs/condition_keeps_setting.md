@@ -18,5 +18,5 @@
   changed setting has the lock order and the key chains of one with a volatile condition.
 - **Open:** A setting that a trigger changes; its tests are expected failures. Searching BEFORE ROW triggers was tried
   and undone: ordinary UPDATEs with `current_date` lost their lock order and key chains, and got 40P01 or 23505.
-- **Test:** `tests/test_setting_changes.py`, and `test_condition_follows_a_setting_that_its_statement_changes` in
-  `tests/test_statement_binding.py`.
+- **Test:** `tests/queries/test_setting_changes.py`, and `test_condition_follows_a_setting_that_its_statement_changes` in
+  `tests/queries/test_statement_binding.py`.

@@ -8,4 +8,4 @@
 - **Cause:** The worker ran `ALTER SYSTEM`, whose result only the checkpointer published.
 - **Fix:** The worker releases the waiting commits itself. The dispatcher skips `pg_authid` while
   that is locked.
-- **Test:** `tests/test_succession_recovery.py`, `test_detachment_needs_no_*`.
+- **Test:** `tests/standby/test_failover_recovery.py`, `test_detachment_needs_no_*`.

@@ -5,4 +5,4 @@
 - **Cause:** A distributed table has no blocks to choose from.
 - **Fix:** The scan stores the table's rows in blocks of 128, in a temporary file beyond `work_mem`, and
   the method chooses among those. Cost: it reads the whole table.
-- **Test:** `tests/test_sampling_methods.py`.
+- **Test:** `tests/queries/test_sampling_methods.py`.

@@ -6,4 +6,4 @@
 - **Cause:** PostgreSQL then inserts row by row, and never ends the bulk insertion, which flushed the
   rows.
 - **Fix:** COPY completes its writes itself before it returns.
-- **Test:** `test_copy_reports_duplicate_late` in `tests/test_copy_completion.py`.
+- **Test:** `test_copy_reports_duplicate_late` in `tests/load/test_copy_completion.py`.

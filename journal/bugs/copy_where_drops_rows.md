@@ -7,4 +7,4 @@
   expressions by NULL.
 - **Fix:** The coordinator evaluates them once, with an executor state. Predicates with a stable user
   function stay on the coordinator, since that may start a query during the load.
-- **Test:** `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`.

@@ -8,4 +8,4 @@
   a stable function, so do LIMIT, DISTINCT ON, windows and a result that is read in part. Such a LIMIT
   therefore reads all matching rows. Caching each result would have needed memory without a bound.
 - **Test:** `test_correlated_limit_has_one_row_for_equal_parameters` and
-  `test_stable_function_has_one_result_for_equal_arguments` in `tests/test_repeated_evaluation.py`.
+  `test_stable_function_has_one_result_for_equal_arguments` in `tests/queries/test_repeated_evaluation.py`.

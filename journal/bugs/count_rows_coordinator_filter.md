@@ -6,4 +6,4 @@
   `count(*)`.
 - **Fix:** They drop duplicates only for `min`, `max` and `any_value`. For other functions, all rows
   reach the coordinator.
-- **Test:** `tests/sql_cases/count_rows_coordinator_filter.sql`.
+- **Test:** `tests/queries/sql_cases/count_rows_coordinator_filter.sql`.

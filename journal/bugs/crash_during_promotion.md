@@ -6,4 +6,4 @@
   and started a replaced local one (`start_after_automatic_promotion`).
 - **Cause:** It decided by a marker file and by the timeline of a running partner.
 - **Fix:** It uses the stored roles, and reads the files of a local partner.
-- **Test:** `tests/test_succession_recovery.py`.
+- **Test:** `tests/standby/test_failover_recovery.py`.

@@ -5,4 +5,4 @@
   each key, where PostgreSQL stores 3 with every plan.
 - **Cause:** The list of a join's build rows was in reverse order.
 - **Fix:** It is in their order if the join has no keys. Other joins still keep no order.
-- **Test:** `test_cross_join_proposes_the_first_value_first` in `tests/test_implied_orders.py`.
+- **Test:** `test_cross_join_proposes_the_first_value_first` in `tests/queries/test_implied_orders.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `list_restrictions()` took any conjunct without a foreign column for a filter of the
   subquery.
 - **Fix:** It accepts only the nodes that `is_scalar_operation()` lists.
-- **Test:** `tests/sql_cases/current_of_with_subquery.sql`.
+- **Test:** `tests/queries/sql_cases/current_of_with_subquery.sql`.

@@ -7,5 +7,5 @@
   the table's own query.
 - **Fix:** Open; none was tried. The references cannot just be dropped: the binder reads the leaves at the first fetch,
   when a stable filter may have another value.
-- **Test:** `test_partition_that_the_filter_of_a_view_excludes_can_be_dropped` in `tests/test_cursor_partitions.py` is an
+- **Test:** `test_partition_that_the_filter_of_a_view_excludes_can_be_dropped` in `tests/queries/test_cursor_partitions.py` is an
   expected failure.

@@ -19,5 +19,5 @@
   setting had changed. That gave new wrong values below sorts and windows and for uncorrelated subqueries, a crash for
   UNION ALL, and one scan for each row in loops that set anything. Running the column's plan from the first row on kept
   uncorrelated results exact, but took over 10 s instead of 0.1 s without any SET.
-- **Test:** `tests/test_cursor_settings.py`, with the expected failure
+- **Test:** `tests/queries/test_cursor_settings.py`, with the expected failure
   `test_subquery_of_a_cursor_follows_a_changed_setting`.

@@ -10,4 +10,4 @@
   names only leaves and column numbers. That plan replaces every later binding and repetition. A query that the
   engine has started continues there.
 - **Cost:** Such a cursor runs on the coordinator if it had not been fetched from.
-- **Test:** `tests/test_cursor_partitions.py`.
+- **Test:** `tests/queries/test_cursor_partitions.py`.

@@ -5,4 +5,4 @@
   instead of 30. It also saw a later CREATE OR REPLACE FUNCTION.
 - **Cause:** Functions were inlined when the query was bound for execution.
 - **Fix:** The planned `Query` has them inlined already.
-- **Test:** `tests/sql_cases/cursor_search_path_at_fetch.sql`.
+- **Test:** `tests/queries/sql_cases/cursor_search_path_at_fetch.sql`.

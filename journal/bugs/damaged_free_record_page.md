@@ -11,4 +11,4 @@ to the damaged page, and an error in a write ends the engine.
 **Fix.** The start also reads all pages of the TOAST table and its index. A write that still meets damage, such
 as an index page of zeros, verifies both tables, replaces the failed one by the other and is repeated.
 
-**Test.** `test_damaged_page_without_records_fails_no_write` in `tests/test_store_damage.py`.
+**Test.** `test_damaged_page_without_records_fails_no_write` in `tests/storage/test_store_damage.py`.

@@ -30,4 +30,4 @@ that were sorted by one of 365 days, and 2.4 bytes (5%) in a random order.
 **Test.** `test_damaged_file_is_rebuilt_from_differently_merged_rows`,
 `test_lost_file_is_rebuilt_from_differently_merged_rows` and
 `test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica` in
-`tests/test_replica_durability.py`.
+`tests/replication/test_replica_durability.py`.

@@ -19,4 +19,4 @@ needs one flush. A one-row update wrote 3.5 kB of WAL on its node instead of 1.8
 a busy machine, the engine took 0.98 to 1.13 ms of processor time for it, against 1.09 to 1.14 ms.
 
 **Test.** `test_damaged_small_segment_without_a_mirror_affects_no_table` and
-`test_record_file_without_the_latest_changes_is_replaced` in `tests/test_store_damage.py`.
+`test_record_file_without_the_latest_changes_is_replaced` in `tests/storage/test_store_damage.py`.

@@ -8,4 +8,4 @@
 - **Fix:** If the locales differ, a call with a `jsonb`, `jsonpath` or text search operand runs on a
   node only if it is on a list of functions that need no locale, and of an extension only the output
   functions do. Cost: in such a database, the other calls send their input to the coordinator.
-- **Test:** `test_database_locale` in `tests/test_function_context.py`.
+- **Test:** `test_database_locale` in `tests/queries/test_function_context.py`.

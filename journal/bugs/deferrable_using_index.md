@@ -4,4 +4,4 @@
 - **Symptom:** `ADD UNIQUE USING INDEX ... DEFERRABLE` bypassed the refusal.
 - **Cause:** Only new indexes were inspected.
 - **Fix:** So are altered ones.
-- **Test:** `tests/test_hidden_rewrites.py`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The second evaluation of FOR UPDATE skipped the rows that the nodes had changed.
 - **Fix:** A statement with a locking subquery does not qualify. Cost: such a statement runs on the
   coordinator.
-- **Test:** `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`.

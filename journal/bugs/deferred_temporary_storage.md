@@ -5,4 +5,4 @@
 - **Cause:** The fix of `temporary_orphan_blocks_heap` frees them at the next drop in that schema, which
   may never come.
 - **Fix:** Autovacuum fails during the outage, and tries again later.
-- **Test:** `test_autovacuum_keeps_an_orphan_during_an_outage` in `tests/test_interrupted_drops.py`.
+- **Test:** `test_autovacuum_keeps_an_orphan_during_an_outage` in `tests/ddl/test_interrupted_drops.py`.

@@ -7,4 +7,4 @@
 - **Fix:** Sources start with the executor, and planning checks the functions. If either role lacks a
   privilege at the first fetch, PostgreSQL's executor repeats the query; it is started as the opening
   role. Binding as that role would have been wrong, because stable functions run as the fetching one.
-- **Test:** `tests/sql_cases/cursor_privileges_at_fetch.sql`, and `tests/test_statement_binding.py`.
+- **Test:** `tests/queries/sql_cases/cursor_privileges_at_fetch.sql`, and `tests/queries/test_statement_binding.py`.

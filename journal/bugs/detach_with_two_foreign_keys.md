@@ -6,4 +6,4 @@
   runs a query for each foreign key. Planning a distributed query commits a subtransaction, which starts
   a new command and so made the deletion visible.
 - **Fix:** In that command, a subtransaction that has written nothing ends with a rollback that keeps its locks.
-- **Test:** `tests/test_partitions.py`.
+- **Test:** `tests/replication/test_network_partitions.py`.

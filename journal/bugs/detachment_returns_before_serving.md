@@ -7,4 +7,4 @@
 - **Fix:** Both wait until the server answers a query of a catalog. If it lacks the nodes for that, they print its
   error and hint as a warning after 15 s, because the election has succeeded and needs no repetition.
 - **Test:** `test_old_standby_is_not_elected_with_the_wal_of_an_old_coordinator` in
-  `tests/test_old_coordinator_disks.py`, which queries once.
+  `tests/standby/test_old_coordinator_disks.py`, which queries once.

@@ -5,4 +5,4 @@
 - **Cause:** DISTINCT groups such a value by a derived key, and returns the value in a new column. The sort
   still read the old one.
 - **Fix:** The sort keys get the new column too. 22,500 random queries over 23 such types then showed no difference.
-- **Test:** `test_extensions_run_on_the_nodes` in `tests/test_user_functions.py`.
+- **Test:** `test_extensions_run_on_the_nodes` in `tests/queries/test_user_functions.py`.

@@ -6,4 +6,4 @@
 - **Cause:** The optimizer relied on the key.
 - **Fix:** It gets no unique keys in such a transaction once that has written. Those queries lose join
   removal and cached broadcasts.
-- **Test:** `test_snapshot_with_two_rows_of_one_key_keeps_both` in `tests/test_statement_binding.py`.
+- **Test:** `test_snapshot_with_two_rows_of_one_key_keeps_both` in `tests/queries/test_statement_binding.py`.

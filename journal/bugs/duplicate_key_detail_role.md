@@ -5,4 +5,4 @@
   during the statement.
 - **Cause:** That read flushed the outer statement's rows, and the error checked the current role.
 - **Fix:** A writer records its role and reports with it. Commands of different roles share no buffer.
-- **Test:** `test_duplicate_key_detail_role` in `tests/test_hidden_values.py`.
+- **Test:** `test_duplicate_key_detail_role` in `tests/clients/test_information_leaks.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** The commit failed with a message about votes.
 - **Cause:** Only CREATE TABLE was checked, and the catalog does not record the clause.
 - **Fix:** The session remembers these tables, and refuses the statement.
-- **Test:** `tests/test_hidden_rewrites.py`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`.

@@ -6,4 +6,4 @@
 - **Cause:** A new coordinator counted as confirmed, and a commit needed no node.
 - **Fix:** A node of another cluster revokes that confirmation, unless a node has been accepted. A
   commit needs half of the nodes.
-- **Test:** `tests/test_commit_quorum.py`, `test_empty_coordinator_beside_used_nodes_serves_nothing`.
+- **Test:** `tests/transactions/test_commit_quorum.py`, `test_empty_coordinator_beside_used_nodes_serves_nothing`.

@@ -4,5 +4,5 @@
 - **Symptom:** Clients got 42P01 from it, also after the promotion.
 - **Cause:** `mppctl start` asked only the data nodes of other hosts.
 - **Fix:** It also asks the local nodes that have run before.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_empty_coordinator_is_not_created_beside_used_data_nodes`.

@@ -7,4 +7,4 @@
 - **Fix:** Each vote has the node's last commit position. One beyond the standby's WAL counts for the coordinator.
 - **Remainder:** The review found that `pg_promote()` skipped this check and that of the disk. Both now depend on the stored role.
 - **Rejected:** A position in the request would be behind the nodes' in each planned promotion under load.
-- **Test:** `test_node_that_has_lost_its_vote_elects_no_detached_standby` in `tests/test_old_coordinator_disks.py`.
+- **Test:** `test_node_that_has_lost_its_vote_elects_no_detached_standby` in `tests/standby/test_old_coordinator_disks.py`.

@@ -5,4 +5,4 @@
 - **Symptom:** `mppctl` failed in a database whose event trigger names an object without its schema.
 - **Cause:** The trigger ran with the fixed `search_path` of mppctl's session.
 - **Fix:** Those sessions fire no event trigger.
-- **Test:** `test_commands_fire_no_event_trigger` in `tests/test_mppctl_privileges.py`.
+- **Test:** `test_commands_fire_no_event_trigger` in `tests/operations/test_mppctl_privileges.py`.

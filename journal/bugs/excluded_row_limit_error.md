@@ -4,4 +4,4 @@
 - **Symptom:** `chr(0)` failed for a row that a guard excludes.
 - **Cause:** `is_evaluation_error()` excluded those codes.
 - **Fix:** It excludes only the codes of exchanges, 54M.
-- **Test:** `tests/sql_cases/excluded_row_limit_error.sql`.
+- **Test:** `tests/queries/sql_cases/excluded_row_limit_error.sql`.

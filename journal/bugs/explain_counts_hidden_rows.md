@@ -5,4 +5,4 @@
   hidden maximum.
 - **Cause:** Only a query that was bound as a whole knew of its barriers.
 - **Fix:** Every scan asks `has_row_barrier` about the relations of the whole statement.
-- **Test:** `test_explain_counts_hidden_rows` in `tests/test_hidden_values.py`.
+- **Test:** `test_explain_counts_hidden_rows` in `tests/clients/test_information_leaks.py`.

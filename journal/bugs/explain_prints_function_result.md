@@ -5,4 +5,4 @@
   cannot call.
 - **Cause:** Binding evaluates stable calls, and the plan printed the constants.
 - **Fix:** That of [explain_prints_hidden_values](explain_prints_hidden_values.md).
-- **Test:** `test_explain_prints_function_result` in `tests/test_hidden_values.py`.
+- **Test:** `test_explain_prints_function_result` in `tests/clients/test_information_leaks.py`.

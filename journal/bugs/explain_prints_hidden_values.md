@@ -8,4 +8,4 @@
 - **Fix:** If a scan has such a parameter or a stable function, and the statement uses a view, policy or
   rule or writes a table, constants and evaluator calls are printed as `?` except for a superuser. Cost:
   those plans are less readable.
-- **Test:** `test_explain_prints_hidden_values` in `tests/test_hidden_values.py`.
+- **Test:** `test_explain_prints_hidden_values` in `tests/clients/test_information_leaks.py`.

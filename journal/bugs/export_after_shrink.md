@@ -11,4 +11,4 @@
   file twice.
 - **Rejected:** Removing the surplus files would delete what the statement does not name. Checks of names alone
   cannot see the disk of a stopped node, nor tell a substitute's outdated empty file from a current one.
-- **Test:** `test_export_after_shrink` and `test_export_beside_drained_node` in `tests/test_copy_after_resize.py`.
+- **Test:** `test_export_after_shrink` and `test_export_beside_drained_node` in `tests/load/test_copy_after_resize.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Only a destructor killed the program, and the engine exits without destructors.
 - **Fix:** A watchdog shell in the program's process group holds the pipe open, and kills the group
   unless the engine releases it. The rename of an exported file is now also flushed.
-- **Test:** `test_export_program_sees_end` in `tests/test_export_faults.py`.
+- **Test:** `test_export_program_sees_end` in `tests/load/test_export_faults.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** `COPY TO ... (ON_NODES)` reported an error after it had replaced the files.
 - **Cause:** Flushing the directory opens it for reading.
 - **Fix:** As in PostgreSQL, a directory that cannot be opened is not flushed.
-- **Test:** `test_export_needs_no_readable_directory` in `tests/test_export_faults.py`.
+- **Test:** `test_export_needs_no_readable_directory` in `tests/load/test_export_faults.py`.

@@ -10,4 +10,4 @@
   prepared before it. It would miss programs, copied files, and a shrink by an earlier release. The resize cannot
   look for the files, because an export may have any path.
 - **How to avoid it:** With `{node_count}` in the names, the import finds no file. The manual's examples have it.
-- **Test:** The expected failure of `test_export_without_stamps_after_shrink` in `tests/test_copy_after_resize.py`.
+- **Test:** The expected failure of `test_export_without_stamps_after_shrink` in `tests/load/test_copy_after_resize.py`.

@@ -6,5 +6,5 @@
 - **Cause:** The failed statement left its transaction marked as synchronous.
 - **Fix:** It is not marked in a transaction block, and only a flushed and replicated position is
   sent.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_failed_commit_prepared_stores_no_asynchronous_position`.

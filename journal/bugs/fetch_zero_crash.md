@@ -6,4 +6,4 @@
 - **Cause:** A run without movement looked like a first run to completion, so the read-ahead was
   installed twice and called itself.
 - **Fix:** Such a run installs nothing, and a second installation does nothing.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

@@ -10,4 +10,4 @@ large, and only the leader ran it. Its output was small, so the follower did not
 **Fix.** Every replica rewrites a segment with up to 8,192 surviving rows itself, whatever their
 estimated size.
 
-**Test.** `test_follower_reclaims_deleted_wide_rows` in `tests/test_replica_durability.py`.
+**Test.** `test_follower_reclaims_deleted_wide_rows` in `tests/replication/test_replica_durability.py`.

@@ -18,4 +18,4 @@ damaged. The cost: one full disk refuses inserts into all its shards, and into r
 
 **Test.** `test_full_follower_fails_the_insert_and_keeps_its_replicas`,
 `test_damaged_file_of_the_leader_fails_the_commit` and `test_copy_reports_its_damaged_source` in
-`tests/test_replica_durability.py`.
+`tests/replication/test_replica_durability.py`.

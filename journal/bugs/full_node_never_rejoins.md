@@ -11,4 +11,4 @@ the stale files were kept until that copy existed.
 runs out of space removes the old replica's segments of tables that the source has dropped.
 
 **Test.** `test_full_node_rejoins_and_frees_the_files_of_a_dropped_table` in
-`tests/test_replica_durability.py`.
+`tests/replication/test_replica_durability.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Translation checked the privilege only for functions that are not built in.
 - **Fix:** It checks every function of every node. Without the privilege the call stays on the
   coordinator, where PostgreSQL raises the error if a row reaches it.
-- **Test:** `tests/sql_cases/function_body_execute_privilege.sql`.
+- **Test:** `tests/queries/sql_cases/function_body_execute_privilege.sql`.

@@ -6,4 +6,4 @@
   plan cache keeps the custom plans of a heap table. All plans of the engine had the cost 0.
 - **Fix:** A plan of the engine has a cost for each table that it reads. A statement whose parameters prune
   partitions is therefore planned at each execution; others still get a generic plan.
-- **Test:** `test_prepared_statement_locks_only_its_partition` in `tests/test_statement_binding.py`.
+- **Test:** `test_prepared_statement_locks_only_its_partition` in `tests/queries/test_statement_binding.py`.

@@ -7,5 +7,5 @@
 - **Cause:** Binding evaluates parameters and stable expressions, and reported their errors.
 - **Fix:** Analysis and binding run in a subtransaction. After an error, PostgreSQL's executor runs the
   query, or the session applies a table scan's filters.
-- **Test:** `tests/sql_cases/guarded_stable_expression.sql`, `guarded_parameter.sql`, and
-  `tests/test_unreached_expressions.py`.
+- **Test:** `tests/queries/sql_cases/guarded_stable_expression.sql`, `guarded_parameter.sql`, and
+  `tests/queries/test_unreached_expressions.py`.

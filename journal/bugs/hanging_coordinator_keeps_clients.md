@@ -5,5 +5,5 @@
 - **Cause:** The worker was blocked in a write, and could not publish that clients must go
   elsewhere.
 - **Fix:** New clients are also redirected if the worker's status is 10 s old.
-- **Test:** `tests/test_succession_recovery.py`,
+- **Test:** `tests/standby/test_failover_recovery.py`,
   `test_coordinator_whose_succession_worker_hangs_redirects_new_clients`.

@@ -4,4 +4,4 @@
 - **Symptom:** A restore left a heap table with a value over 8 kB empty.
 - **Cause:** A rewrite creates a TOAST table only if the original has one.
 - **Fix:** It is created when the transient heap is.
-- **Test:** `tests/test_hidden_rewrites.py`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`.

@@ -10,4 +10,4 @@
   role, so no code runs with more privileges. A first version used the path of CREATE INDEX; its review
   showed that existing and new rows then got different keys, which admitted duplicates.
 - **Test:** `test_index_function_reads_hidden_rows` and `test_index_function_keeps_its_schemas` in
-  `tests/test_hidden_values.py`.
+  `tests/clients/test_information_leaks.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The first fix of `index_function_reads_hidden_rows` evaluated existing rows with the path
   `pg_catalog`, and the new row with the session's.
 - **Fix:** The check drops only the schemas in which the role could shadow a name.
-- **Test:** `test_index_function_keeps_its_schemas` in `tests/test_hidden_values.py`.
+- **Test:** `test_index_function_keeps_its_schemas` in `tests/clients/test_information_leaks.py`.

@@ -6,4 +6,4 @@
 - **Cause:** PostgreSQL resolves types in the temporary schema, whatever the path.
 - **Fix:** The check fails while the role has a temporary type that would shadow another, since no path
   excludes it.
-- **Test:** `test_index_function_gets_no_temporary_type` in `tests/test_hidden_values.py`.
+- **Test:** `test_index_function_gets_no_temporary_type` in `tests/clients/test_information_leaks.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only regular backends were asked to renew their snapshots, because workers use SIGUSR2 for
   other purposes.
 - **Fix:** The request is SIGWINCH, whose handler every process inherits.
-- **Test:** `test_initial_copy_blocks_cleanup` in `tests/test_subscription_workers.py`.
+- **Test:** `test_initial_copy_blocks_cleanup` in `tests/clients/test_subscription_workers.py`.

@@ -13,4 +13,4 @@
   columns (`inlined_aggregate_reads_all_columns`), and that a call which is not inlined has another order
   (`inlined_and_called_function_differ`).
 - **Test:** `test_inlined_function_has_the_same_rows_in_each_call` and
-  `test_stable_function_has_one_result_in_a_utility_statement` in `tests/test_repeated_evaluation.py`.
+  `test_stable_function_has_one_result_in_a_utility_statement` in `tests/queries/test_repeated_evaluation.py`.

@@ -8,5 +8,5 @@
 - **Fix:** `find_source_order` takes a source for ordered unless its FROM clause leads to a distributed
   table without a sort, a window or a function.
   With several arbiters, the coordinator also keeps the order of UNION ALL and of window partitions.
-- **Test:** `tests/sql_cases/insert_returning_function_order.sql`,
-  `tests/sql_cases/upsert_from_sorted_view.sql`.
+- **Test:** `tests/queries/sql_cases/insert_returning_function_order.sql`,
+  `tests/queries/sql_cases/upsert_from_sorted_view.sql`.

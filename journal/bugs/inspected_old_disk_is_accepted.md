@@ -6,5 +6,5 @@
   had advanced them.
 - **Fix:** Each start stores its positions in a file unless that exists, and the next epoch takes
   them from there.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_old_disk_that_has_run_apart_from_the_cluster_is_refused`.

@@ -14,5 +14,5 @@ was split into it. A copy that meets a damaged file takes it from one of them by
 rebuilds it from their rows. While that fails, each attempt transfers the files with the missing range of
 row ids again.
 
-**Test.** `test_intact_file_of_a_drained_node_repairs_its_shard` in `tests/test_replica_durability.py`, and
+**Test.** `test_intact_file_of_a_drained_node_repairs_its_shard` in `tests/replication/test_replica_durability.py`, and
 `DamagedPartIsRebuiltFromTheUnsplitReplicaOfAThirdNode` in `replica_service_test.cc`.

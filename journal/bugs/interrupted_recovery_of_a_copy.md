@@ -6,4 +6,4 @@
 - **Cause:** PostgreSQL renames `backup_label` before the replay. Without that file or a signal file, its next start is
   a crash recovery, which never notes the end of the backup.
 - **Fix:** While the control file still requires that end, `mppctl` renames the label back before it starts the server.
-- **Test:** `test_restore_is_repeated_after_an_interrupted_recovery` in `tests/test_backup_options.py`.
+- **Test:** `test_restore_is_repeated_after_an_interrupted_recovery` in `tests/operations/test_backup_options.py`.

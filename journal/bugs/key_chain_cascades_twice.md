@@ -28,4 +28,4 @@
   A descending chain gets 23505 if its keys cannot be predicted, or are in a heap partition, although a heap that was
   filled in descending order accepts it. Without the new keys, no order suits both directions.
 - **Data:** Rows that were moved wrongly cannot be recognized.
-- **Test:** `tests/test_key_cycles.py`.
+- **Test:** `tests/writes/test_key_cycles.py`.

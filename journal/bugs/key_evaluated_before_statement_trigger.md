@@ -5,4 +5,4 @@
   BEFORE STATEMENT trigger or an earlier part of the statement had changed it.
 - **Cause:** The lookup by key evaluated its stable expression before the executor ran.
 - **Fix:** It evaluates the key when the first row is requested.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** FETCH failed with "attempted to lock invisible tuple".
 - **Cause:** The cache of locked keys ignored the snapshot.
 - **Fix:** An entry is used only if the snapshot sees its creation.
-- **Test:** `tests/sql_cases/key_share_cursor_own_insert.sql`.
+- **Test:** `tests/queries/sql_cases/key_share_cursor_own_insert.sql`.

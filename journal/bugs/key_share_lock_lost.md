@@ -4,4 +4,4 @@
 - **Symptom:** Rows could be deleted under FOR KEY SHARE.
 - **Cause:** The UPDATE did not conflict with that lock, which does not follow a row to another shard.
 - **Fix:** It takes the FOR UPDATE lock. Cost: it waits where a heap table does not.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

@@ -9,4 +9,4 @@
   `mppctl` starts or stops a server, or copies a standby, it kills the leftover processes by name and working
   directory. Root without `CAP_SYS_PTRACE` reads that directory as the servers' user.
 - **Cost:** One scan of `/proc` per server in a stop, and two in a start.
-- **Test:** `tests/test_killed_mppctl.py`.
+- **Test:** `tests/operations/test_killed_mppctl.py`.

@@ -6,5 +6,5 @@
 - **Fix:** The standby names the position and checksum of its last record when it connects, and is
   refused if the coordinator lacks that record. This needs no stored state and no session on the
   standby.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys`.

@@ -8,6 +8,6 @@
 - **Fix:** Half of the nodes, or with a standby more than half, flush the position before the
   acknowledgement. Each synchronous commit, also of heap tables, costs one more round trip and
   flush.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_disk_that_lacks_only_the_last_commit_is_refused` and
   `test_standby_that_lacks_only_the_last_heap_commit_is_not_promoted`.

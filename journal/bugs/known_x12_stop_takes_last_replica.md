@@ -11,4 +11,4 @@ reads then failed with 08006.
 and after the handover's timeout if that replica is still not synchronized. A stop of a whole host
 is not refused, because it is also how a cluster is shut down.
 
-**Test.** `test_stop_refuses_to_take_the_last_replica` in `tests/test_planned_changes.py`.
+**Test.** `test_stop_refuses_to_take_the_last_replica` in `tests/replication/test_planned_changes.py`.

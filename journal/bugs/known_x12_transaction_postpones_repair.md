@@ -19,5 +19,5 @@ delays writers at each attempt.
 `idle_in_transaction_session_timeout` bounds. Moving them earlier would take a transfer of open
 transactions between replicas.
 
-**Test.** `tests/test_postponed_changes.py`. `test_returned_node_regains_its_leaderships_beside_an_open_writer` in
-`tests/test_planned_changes.py` is expected to fail.
+**Test.** `tests/replication/test_postponed_changes.py`. `test_returned_node_regains_its_leaderships_beside_an_open_writer` in
+`tests/replication/test_planned_changes.py` is expected to fail.

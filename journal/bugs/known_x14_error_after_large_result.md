@@ -8,4 +8,4 @@
   it for COPY or if a repetition could have other rows. Always holding back everything would have made a
   cursor over a huge join wait for all of it.
 - **Test:** `test_cursor_raises_no_error_for_a_row_after_a_large_result` in
-  `tests/test_unreached_expressions.py`.
+  `tests/queries/test_unreached_expressions.py`.

@@ -27,5 +27,5 @@
   Ending the inputs one by one would only reduce the number of published parts. Running a program twice, first as a
   trial, publishes twice. A second signal, or a command to undo, would need the programs' cooperation. What can be
   kept is kept: no program sees the end of its input before all nodes have written all rows, and the statement fails.
-- **Test:** `tests/test_export_publication.py`. For programs, the expected failure
-  `test_known_x21_export_mixes_versions` in `tests/test_export_faults.py`.
+- **Test:** `tests/load/test_export_publication.py`. For programs, the expected failure
+  `test_known_x21_export_mixes_versions` in `tests/load/test_export_faults.py`.

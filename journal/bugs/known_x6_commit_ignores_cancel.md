@@ -5,4 +5,4 @@
 - **Cause:** The commit record exists, so the wait can end neither with an error nor with success.
 - **Fix:** After `mpp.peer_timeout`, a cancel or `statement_timeout` closes the connection, which
   reports an unknown outcome. The session keeps waiting, so the commit stays invisible.
-- **Test:** `tests/test_standby.py`, `test_cancel_does_not_end_the_wait_for_the_standby`.
+- **Test:** `tests/standby/test_standby.py`, `test_cancel_does_not_end_the_wait_for_the_standby`.

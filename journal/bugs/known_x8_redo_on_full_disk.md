@@ -4,4 +4,4 @@
 - **Symptom:** It stayed down after space was freed.
 - **Cause:** Recovery waited for space only before and after redo.
 - **Fix:** Redo checks the free space every 64 blocks, and waits.
-- **Test:** `tests/test_disk_faults.py`, `test_redo_waits_for_free_space`.
+- **Test:** `tests/storage/test_disk_faults.py`, `test_redo_waits_for_free_space`.

@@ -6,4 +6,4 @@
 - **Fix:** After ten rounds in the stopped state, only its listed snapshots are protected. If it was
   stopped between taking a snapshot and listing it, that statement fails as too old, which the nodes
   check on every read.
-- **Test:** `test_known_x9_paused_session_stops_cleanup` in `tests/test_live_snapshots.py`.
+- **Test:** `test_known_x9_paused_session_stops_cleanup` in `tests/transactions/test_live_snapshots.py`.

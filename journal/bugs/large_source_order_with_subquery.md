@@ -8,4 +8,4 @@
   sorted.
 - **Fix:** Every source is numbered where its order can show, and a sorted one always. The coordinator
   then buffers those rows, and sorts the result.
-- **Test:** `test_large_source_keeps_its_order` in `tests/test_implied_orders.py`.
+- **Test:** `test_large_source_keeps_its_order` in `tests/queries/test_implied_orders.py`.

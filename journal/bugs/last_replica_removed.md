@@ -13,4 +13,4 @@ leader on the avoided side of a partition. Only the removals for a lost node and
 That delays a removal by two or three steps of the controller, of 50 ms each.
 
 **Test.** `NoReplicaIsRemovedInFavorOfASilentOne` in `shard_controller_test.cc`, and
-`test_stop_hands_no_shard_to_a_silently_lost_node` in `tests/test_replica_durability.py`.
+`test_stop_hands_no_shard_to_a_silently_lost_node` in `tests/replication/test_replica_durability.py`.

@@ -1,6 +1,6 @@
 # A late probe changed the avoided side of a partition
 
-- **Found by:** The test of a partition in `tests/test_machine_history.py`, while random threads were
+- **Found by:** The test of a partition in `tests/history/test_machine_history.py`, while random threads were
   stalled for up to 0.7 s.
 - **Symptom:** Two of four nodes were cut from the other two. Joins failed with 08006 until the partition ended.
 - **Cause:** Reads avoid the nodes with the most broken links. The links of a silent or quarantined node

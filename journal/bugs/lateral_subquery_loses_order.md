@@ -10,4 +10,4 @@
   would keep the join conditions of WHERE out of the left input.
 - **Cost:** A sort of the result, if the query has no grouping or ORDER BY of its own. A LIMIT then waits for the whole
   join: 6.9 s instead of 0.01 s for 2 billion pairs.
-- **Test:** `test_matches_keep_the_order_of_a_lateral_subquery` in `tests/test_implied_orders.py`.
+- **Test:** `test_matches_keep_the_order_of_a_lateral_subquery` in `tests/queries/test_implied_orders.py`.

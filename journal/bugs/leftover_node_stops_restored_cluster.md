@@ -6,5 +6,5 @@
 - **Cause:** A restore keeps the cluster id and the timeline, and any node with a later timeline
   counted as proof of a promotion.
 - **Fix:** Only a node that holds replicas does. Another one is refused.
-- **Test:** `tests/test_backup_completeness.py`,
+- **Test:** `tests/operations/test_backup_completeness.py`,
   `test_leftover_node_of_the_original_does_not_stop_the_restored_cluster`.

@@ -7,4 +7,4 @@
 - **Fix:** A node whose epoch the standby lacks confirms neither a read nor an election. A partner that the nodes have
   rejected supersedes no server in `mppctl`.
 - **Test:** `test_restored_nodes_do_not_confirm_the_original_standby` and `test_rejected_partner_does_not_prevent_a_start` in
-  `tests/test_old_coordinator_disks.py`.
+  `tests/standby/test_old_coordinator_disks.py`.

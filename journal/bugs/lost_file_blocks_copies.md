@@ -21,4 +21,4 @@ Rejected designs:
 
 **Tests.** `test_lost_file_leaves_other_tables_their_second_copy`,
 `test_returning_node_repairs_a_file_that_was_copied_damaged` and `test_stale_rows_of_a_lost_file_outlast_their_replica`
-in `tests/test_replica_durability.py`.
+in `tests/replication/test_replica_durability.py`.

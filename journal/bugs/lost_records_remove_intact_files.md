@@ -13,4 +13,4 @@ once every shard has all its replicas. A file that the replicas merged different
 
 **Cost.** Files that no copy reuses take space until then. The node protocol has two more fields.
 
-**Test.** `test_node_without_records_keeps_the_last_intact_files` in `tests/test_store_damage.py`.
+**Test.** `test_node_without_records_keeps_the_last_intact_files` in `tests/storage/test_store_damage.py`.

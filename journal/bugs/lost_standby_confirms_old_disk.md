@@ -5,4 +5,4 @@
 - **Cause:** The old disk attached the standby, and then took its agreement as proof.
 - **Fix:** An unconfirmed coordinator attaches no standby, and an attached one only lowers the
   required nodes to half.
-- **Test:** `tests/test_old_coordinator_disks.py`, `test_lost_standby_does_not_confirm_an_old_disk`.
+- **Test:** `tests/standby/test_old_coordinator_disks.py`, `test_lost_standby_does_not_confirm_an_old_disk`.

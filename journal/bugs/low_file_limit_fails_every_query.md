@@ -6,4 +6,4 @@
 - **Cause:** The dispatcher reserves 128 descriptors and one per data node, and gives only the rest to sessions.
 - **Fix:** `mppctl` computes the same reserve, and refuses a limit that leaves fewer than 8 sessions before it
   creates or starts a server.
-- **Test:** `test_too_low_limit_of_open_files_is_refused` in `tests/test_mppctl.py`.
+- **Test:** `test_too_low_limit_of_open_files_is_refused` in `tests/operations/test_mppctl.py`.

@@ -8,4 +8,4 @@
   and no trigger or function with an effect runs between two rows. Cost: a MERGE on the coordinator that assigns a key runs the
   correlated subqueries of its actions twice.
 - **Test:** `test_descending_chain_of_a_merge` and `test_volatile_subquery_of_a_merge_runs_once_for_each_row` in
-  `tests/test_key_cycles.py`.
+  `tests/writes/test_key_cycles.py`.

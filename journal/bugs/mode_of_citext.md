@@ -4,4 +4,4 @@
 - **Symptom:** It returned a value with 2 rows instead of one with 3 spellings.
 - **Cause:** The count was partitioned by the value's bytes.
 - **Fix:** It is partitioned by the sort key.
-- **Test:** `tests/sql_cases/mode_of_citext.sql`.
+- **Test:** `tests/queries/sql_cases/mode_of_citext.sql`.

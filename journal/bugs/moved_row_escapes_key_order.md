@@ -8,4 +8,4 @@
   one without a key, has none.
 - **Fix:** An UPDATE notes all its insertions into tables with such triggers, as a MERGE does. The rows of those
   partitions are also sorted by key with the others, so that `SET id = id - 1` succeeds.
-- **Test:** `tests/test_key_cycles.py`.
+- **Test:** `tests/writes/test_key_cycles.py`.

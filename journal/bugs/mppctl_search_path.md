@@ -14,4 +14,4 @@ only from PUBLIC.
 `pg_init_privs` shows to come from default privileges; the extension therefore needs PL/pgSQL.
 The fixed path broke users' event triggers, as the review of the fix found, so the sessions also turn those off.
 
-**Test.** `tests/test_mppctl_privileges.py`.
+**Test.** `tests/operations/test_mppctl_privileges.py`.

@@ -8,4 +8,4 @@
 - **Fix:** The handler sets a flag, and a PL/pgSQL plugin lists the snapshots before the next statement.
   That costs one call per PL/pgSQL statement. PL/pgSQL has room for one plugin, so a debugger that takes
   it brings the delay back.
-- **Test:** `test_nested_computation_stops_cleanup` in `tests/test_live_snapshots.py`.
+- **Test:** `test_nested_computation_stops_cleanup` in `tests/transactions/test_live_snapshots.py`.

@@ -6,4 +6,4 @@
   of the first for both: a tax of 10 instead of 25.
 - **Cause:** `RoutineBuilder` cached translations by function and collation.
 - **Fix:** The caller's search path is part of the key.
-- **Test:** `tests/sql_cases/nested_function_search_path.sql`.
+- **Test:** `tests/queries/sql_cases/nested_function_search_path.sql`.

@@ -13,4 +13,4 @@ count again.
 another node. Numbering only the remaining nodes would have skipped the last file of an earlier export without
 an error.
 
-**Test.** `tests/test_copy_after_resize.py`.
+**Test.** `tests/load/test_copy_after_resize.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** `SELECT nextval(...) ... OFFSET 5` started at 1 instead of 6.
 - **Cause:** The engine applied OFFSET below the select list.
 - **Fix:** PostgreSQL's executor sorts and skips the rows of such a query.
-- **Test:** `tests/sql_cases/offset_evaluates_skipped_rows.sql`.
+- **Test:** `tests/queries/sql_cases/offset_evaluates_skipped_rows.sql`.

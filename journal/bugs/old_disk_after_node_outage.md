@@ -16,4 +16,4 @@
   decision broke a fault test, so it waits. Detaching a standby on the same machine counted as
   `--force` (`detachment_disables_quorum`); only `mppctl start --force` does. Statements that
   remove files before their commit, such as `DROP TABLESPACE`, are refused at their start.
-- **Test:** `tests/test_commit_quorum.py`, its first four tests.
+- **Test:** `tests/transactions/test_commit_quorum.py`, its first four tests.

@@ -9,5 +9,5 @@
   node, before it is published. That adds one flush to a failover. Nodes with an invalid disk are left
   out of that set, or two of three would wait for their own removal (`two_empty_disks`, from the review;
   `test_most_nodes_catch_up_with_empty_disks`).
-- **Test:** `tests/test_commit_quorum.py`, `test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk`
+- **Test:** `tests/transactions/test_commit_quorum.py`, `test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk`
   and `test_old_disk_that_does_not_list_a_returned_node_is_refused`.

@@ -5,4 +5,4 @@
 - **Cause:** Each answer counted, also that of a node which had lost what it could have objected to.
 - **Fix:** Only accepted disks count, unless all nodes have answered. A start with one node down and
   one empty, out of three, needs `--force`.
-- **Test:** `tests/test_commit_quorum.py`, `test_node_with_an_empty_disk_does_not_confirm_an_old_disk`.
+- **Test:** `tests/transactions/test_commit_quorum.py`, `test_node_with_an_empty_disk_does_not_confirm_an_old_disk`.

@@ -6,5 +6,5 @@
 - **Cause:** The stored role was trusted before the disk was checked.
 - **Fix:** With a partner, an unconfirmed coordinator answers only status queries. The standby keeps
   its record, and treats an outdated coordinator as silent.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_disk_from_a_time_without_the_standby_is_replaced`.

@@ -6,4 +6,4 @@
 - **Cause:** Its first recovery had advanced its ids. A repeated vote skipped the disk check.
 - **Fix:** A file keeps the positions of the first start that did not reach the standby, and a
   repeated vote checks the disk too.
-- **Test:** `tests/test_old_coordinator_disks.py`, `test_old_disk_wins_no_detachment`.
+- **Test:** `tests/standby/test_old_coordinator_disks.py`, `test_old_disk_wins_no_detachment`.

@@ -25,6 +25,6 @@
 - **Not done:** If the standby's shard map already lacks B, A alone could confirm its disk. The election still
   has two voters, so that case needs `--force` too.
 - **Test:** `test_old_disk_wins_no_tied_election` and
-  `test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk` in `tests/test_old_coordinator_disks.py`.
+  `test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk` in `tests/standby/test_old_coordinator_disks.py`.
   `test_commits_survive_the_repair_of_a_two_site_partition` has the second case, with the refusal and a forced promotion,
   and the unforced promotion of a standby that has kept running.

@@ -7,5 +7,5 @@
   once.
 - **Fix:** No node is activated before most have answered, and one objection stops all work. The
   cost is that a start with half of the nodes needs `mppctl start --force`.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_old_disk_does_not_serve_from_a_stale_replica`.

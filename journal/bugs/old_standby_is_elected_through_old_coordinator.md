@@ -7,5 +7,5 @@
   voters' check. The election then counted as the confirmation of its disk.
 - **Fix:** A standby that streams from an outdated coordinator discards its election record. One that
   is promoted without having been in sync serves nothing until half of the nodes accept its epochs.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_old_standby_is_not_elected_with_the_wal_of_an_old_coordinator`.

@@ -9,5 +9,5 @@
 - **Remainder:** The check gave up after 5 s of the standby's local replay, or while a node was connecting, so one
   start did not always suffice. It now waits for both. Beside a refused drained node, it detached the standby and then
   refused the copy; it now changes nothing (`test_standby_whose_wal_is_gone_is_not_detached_beside_a_refused_node`).
-- **Test:** `tests/test_succession_recovery.py`,
+- **Test:** `tests/standby/test_failover_recovery.py`,
   `test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start`.

@@ -6,5 +6,5 @@
   Stopping the standby and `mppctl detach-standby --force` recover the cluster.
 - **Cause:** `end_recovery_without_sessions` collects the votes without the worker's check of the disk.
 - **Fix:** Open; none was tried.
-- **Test:** `test_removed_node_elects_no_old_standby_without_sessions` in `tests/test_old_coordinator_disks.py` is an
+- **Test:** `test_removed_node_elects_no_old_standby_without_sessions` in `tests/standby/test_old_coordinator_disks.py` is an
   expected failure.

@@ -4,4 +4,4 @@
 - **Symptom:** A CSV load failed at random with 22P04.
 - **Cause:** PostgreSQL reads ahead after a carriage return, and got another input's line.
 - **Fix:** It gets a newline that completes the line instead.
-- **Test:** `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`.

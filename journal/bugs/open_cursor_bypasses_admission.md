@@ -5,4 +5,4 @@
 - **Cause:** A session with a grant never queued, although an idle cursor's grant does not count.
 - **Fix:** A grant of an earlier statement is given up, and the session queues again. A FETCH of a
   started cursor still does not queue.
-- **Test:** `test_open_cursor_bypasses_admission` in `tests/test_admission.py`.
+- **Test:** `test_open_cursor_bypasses_admission` in `tests/queries/test_admission.py`.

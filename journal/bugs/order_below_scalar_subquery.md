@@ -7,4 +7,4 @@
 - **Fix:** A window without keys numbers its rows or passes on its input's order, and a branch with VALUES
   or a PostgreSQL source makes a UNION ALL ordered.
 - **Test:** `test_subquery_in_the_select_list_keeps_the_order_of_windows_and_unions` in
-  `tests/test_implied_orders.py`.
+  `tests/queries/test_implied_orders.py`.

@@ -9,4 +9,4 @@
   REPEATABLE READ snapshot gets 40001 for the table if it saw other row ids, as other transactions' snapshots
   do; the DDL itself succeeds. Cost: two scans of the row ids at that level.
   A review found that the first guard also refused ALTER TABLE's own validation of a foreign key.
-- **Test:** `tests/test_hidden_rewrites.py`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`.

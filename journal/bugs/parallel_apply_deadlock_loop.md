@@ -7,4 +7,4 @@
   that lock.
 - **Fix:** A coordinator starts no parallel apply workers. Cost: a streamed transaction is applied only
   after its commit.
-- **Test:** `test_parallel_apply_deadlock_loop` in `tests/test_subscription_workers.py`.
+- **Test:** `test_parallel_apply_deadlock_loop` in `tests/clients/test_subscription_workers.py`.

@@ -6,4 +6,4 @@
 - **Cause:** No lock was held between the attempts to add a constraint.
 - **Fix:** The job locks the table first. Cost: the unique indexes of one table are restored one at a
   time.
-- **Test:** `test_parallel_restore_drops_unique_index` in `tests/test_parallel_restore.py`.
+- **Test:** `test_parallel_restore_drops_unique_index` in `tests/load/test_parallel_restore.py`.

@@ -7,4 +7,4 @@
   starting workers.
 - **Fix:** A plan that calls a user-defined function starts none once its transaction has written, or if
   it fills a new table.
-- **Test:** `test_function_reads_after_the_transaction_has_written` in `tests/test_parallel_plans.py`.
+- **Test:** `test_function_reads_after_the_transaction_has_written` in `tests/queries/test_parallel_plans.py`.

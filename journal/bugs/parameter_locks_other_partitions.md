@@ -7,4 +7,4 @@
   member locked all members.
 - **Fix:** It prunes by those parameters, and that search takes no lock. A generic plan locks all
   partitions, as in PostgreSQL, and so does a filter that matches none.
-- **Test:** `test_parameter_locks_only_its_partition` in `tests/test_statement_binding.py`.
+- **Test:** `test_parameter_locks_only_its_partition` in `tests/queries/test_statement_binding.py`.

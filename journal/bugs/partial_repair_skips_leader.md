@@ -12,4 +12,4 @@ that file, so changes of its table kept failing with XX001.
 **Open.** If the returning node is a target of the shard again, its copy fails on the lost file, and it supplies its own file
 only after `mpp.repair_delay`. No fix was tried. The expected failure is `test_returning_node_supplies_a_file_beside_a_lost_one`.
 
-**Test.** `test_leader_gets_a_repaired_file_beside_a_lost_one` in `tests/test_replica_durability.py`.
+**Test.** `test_leader_gets_a_repaired_file_beside_a_lost_one` in `tests/replication/test_replica_durability.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only the scanned partitions were compared with the table.
 - **Fix:** Each partition is also compared when it is locked for its first row. A difference rolls the
   attempt back.
-- **Test:** `tests/sql_cases/partition_generation_expression.sql`.
+- **Test:** `tests/queries/sql_cases/partition_generation_expression.sql`.

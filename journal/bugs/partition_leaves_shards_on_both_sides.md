@@ -1,6 +1,6 @@
 # A partition among the data nodes left shards on both sides
 
-**Found by.** The test of a partition in `tests/test_machine_history.py`, in 2 of 12 runs.
+**Found by.** The test of a partition in `tests/history/test_machine_history.py`, in 2 of 12 runs.
 
 **Symptom.** An UPDATE committed during the partition, and every later join failed with 08006 until
 the partition ended.

@@ -8,4 +8,4 @@
   have changed, so the plan lists the leaves of each table. If the transaction has written since the scan
   started, the binder reads that list and prunes nothing more. A repetition by PostgreSQL's executor is then
   planned without pruning. For a partition that is detached, see `cursor_reads_detached_partition`.
-- **Test:** `tests/test_cursor_partitions.py`.
+- **Test:** `tests/queries/test_cursor_partitions.py`.

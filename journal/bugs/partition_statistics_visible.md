@@ -4,4 +4,4 @@
 - **Symptom:** Row estimates and counters revealed hidden values of a partitioned table.
 - **Cause:** A scan in PostgreSQL's plan looked only at the partition, which has no policy.
 - **Fix:** That of [explain_counts_hidden_rows](explain_counts_hidden_rows.md).
-- **Test:** `test_partition_statistics_visible` in `tests/test_hidden_values.py`.
+- **Test:** `test_partition_statistics_visible` in `tests/clients/test_information_leaks.py`.

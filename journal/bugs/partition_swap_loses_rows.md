@@ -10,4 +10,4 @@
 - **Fix:** The members are in the plan's range table, and the analysis lists them until all are
   locked. The statement thus reads the new child, where PostgreSQL may still read the old one.
 - **Test:** `test_statement_that_waits_for_an_exchange_reads_one_of_its_tables` in
-  `tests/test_statement_binding.py`.
+  `tests/queries/test_statement_binding.py`.

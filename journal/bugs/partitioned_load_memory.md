@@ -11,4 +11,4 @@
 - **Tried:** Removing the minimum made it worse, 3,515 MB in the test, because the segments became smaller
   and more numerous. Spilling and files alone left 900 MB: the requests in flight, and the 32 kB write
   buffers of 4,000 spill files.
-- **Test:** `tests/test_load_memory.py`.
+- **Test:** `tests/load/test_load_memory.py`.

@@ -9,4 +9,4 @@
   the result exceeds 64 MB. As in PostgreSQL, a series in FROM is then computed whole for each outer row
   that is read. Streaming it instead would raise the errors of unread rows.
 - **Test:** `test_partly_read_series_is_not_expanded` and
-  `test_cursor_with_random_values_does_not_expand_its_series` in `tests/test_repeated_evaluation.py`.
+  `test_cursor_with_random_values_does_not_expand_its_series` in `tests/queries/test_repeated_evaluation.py`.

@@ -6,4 +6,4 @@
 - **Fix:** A request fails with 58030 once the evaluator's processor time has not advanced for 15 s, and
   so does a wait for an evaluator while none works. With
   replicas, the session then repeats the query without that node.
-- **Test:** `test_paused_evaluator_hang` in `tests/test_slow_expressions.py`.
+- **Test:** `test_paused_evaluator_hang` in `tests/queries/test_slow_expressions.py`.

@@ -12,4 +12,4 @@
 - **Open:** The replaced server's sessions get only 08006, but stay open while its postmaster is paused. No fix was
   tried; the succession worker could terminate them before it exits. The expected failure is
   `test_replaced_coordinator_with_a_paused_postmaster_ends_its_sessions`.
-- **Test:** `tests/test_paused_workers.py`.
+- **Test:** `tests/standby/test_paused_workers.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only a fixed list of settings is forwarded.
 - **Fix:** While any setting with a library's prefix differs from its default, that library's functions
   run on the coordinator.
-- **Test:** `test_pgcrypto_builtin_crypto_setting` in `tests/test_function_context.py`.
+- **Test:** `test_pgcrypto_builtin_crypto_setting` in `tests/queries/test_function_context.py`.

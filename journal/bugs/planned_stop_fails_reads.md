@@ -17,7 +17,7 @@ changed. Any other cursor that stays open for over 30 s still fails in a stop, a
 does.
 
 **Test.** `test_stop_waits_for_a_read_that_cannot_be_repeated` and `test_shrinking_fails_no_cursor`
-in `tests/test_planned_changes.py`.
+in `tests/replication/test_planned_changes.py`.
 
 The review of the fix found that a write in the admission queue lost the replicas that it only reads
 (`queued_write_fails_in_planned_change`). It now takes their shard locks too; see

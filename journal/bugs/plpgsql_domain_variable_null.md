@@ -4,4 +4,4 @@
 - **Symptom:** A variable of a NOT NULL domain without a default raised no error.
 - **Cause:** The initial NULL already had the domain's type, so no check was added.
 - **Fix:** A function with a variable or a result of a domain type runs on the coordinator.
-- **Test:** `tests/sql_cases/plpgsql_domain_variable_null.sql`.
+- **Test:** `tests/queries/sql_cases/plpgsql_domain_variable_null.sql`.

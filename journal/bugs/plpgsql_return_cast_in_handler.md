@@ -7,4 +7,4 @@
   blocks.
 - **Fix:** In a function with handlers, RETURN stores its value and leaves a block around the whole
   body, after which the cast follows. The function still runs on the nodes.
-- **Test:** `tests/sql_cases/plpgsql_return_cast_in_handler.sql`.
+- **Test:** `tests/queries/sql_cases/plpgsql_return_cast_in_handler.sql`.

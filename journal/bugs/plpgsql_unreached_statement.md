@@ -8,4 +8,4 @@
   stops at a user's function, through the function execution hook. Such a body runs on the coordinator,
   which is the cost. So does GREATEST of a type without an order, whose error the evaluator raised
   outside the handlers.
-- **Test:** `test_plpgsql_unreached_statement` in `tests/test_function_context.py`.
+- **Test:** `test_plpgsql_unreached_statement` in `tests/queries/test_function_context.py`.

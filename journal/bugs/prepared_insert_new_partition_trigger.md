@@ -7,5 +7,5 @@
 - **Cause:** The plan did not depend on partitions that it did not scan.
 - **Fix:** It depends on all of them, without locking them. A partition that changes during the statement
   rolls the attempt back.
-- **Test:** `tests/sql_cases/prepared_insert_new_partition_trigger.sql`,
-  `tests/sql_cases/cached_update_first_partition_placement.sql`.
+- **Test:** `tests/queries/sql_cases/prepared_insert_new_partition_trigger.sql`,
+  `tests/queries/sql_cases/cached_update_first_partition_placement.sql`.

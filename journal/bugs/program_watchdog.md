@@ -4,4 +4,4 @@
 - **Symptom:** `COPY FROM PROGRAM ... (ON_NODES)` hung.
 - **Cause:** The process that kills the program of a stopped node was a child of that program.
 - **Fix:** A subshell starts that process and exits.
-- **Test:** `test_program_has_no_unknown_child` in `tests/test_export_faults.py`.
+- **Test:** `test_program_has_no_unknown_child` in `tests/load/test_export_faults.py`.

@@ -7,4 +7,4 @@
   statements lock in the order of the OIDs.
 - **Fix:** The remaining partitions are sorted after each pruning.
 - **Test:** `test_volatile_update_locks_pruned_partitions_in_order` and `test_sorted_partitions_are_pruned_again` in
-  `tests/test_row_read_ahead.py`.
+  `tests/writes/test_row_read_ahead.py`.

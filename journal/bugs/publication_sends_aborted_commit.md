@@ -6,4 +6,4 @@
   only failover slots.
 - **Fix:** The WAL sender waits for the standby before each change, and the decoding functions
   before their first row.
-- **Test:** `tests/test_commit_fence.py`, `test_publication_sends_only_what_the_standby_has`.
+- **Test:** `tests/transactions/test_commit_fence.py`, `test_publication_sends_only_what_the_standby_has`.

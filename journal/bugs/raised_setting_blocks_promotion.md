@@ -6,4 +6,4 @@
 - **Cause:** PostgreSQL needs five settings to be at least as high as in the replayed WAL.
 - **Fix:** The standby raises them at its start. While its replay is paused for them, it is
   `attaching` and starts no election; `mppctl promote` restarts it.
-- **Test:** `tests/test_succession_recovery.py`, the tests of limits.
+- **Test:** `tests/standby/test_failover_recovery.py`, the tests of limits.

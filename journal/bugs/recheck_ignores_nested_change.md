@@ -18,4 +18,4 @@
   change gets 27000 instead of 40001. Counting every move of such a command would give a false 40001 for a move
   between shards. A fix needs a second kind of move in the nodes' deletion records. The same happens to a row
   that moves to another shard first, because nothing links it to its versions there.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

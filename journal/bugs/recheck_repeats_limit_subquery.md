@@ -5,4 +5,4 @@
   5,042 rows.
 - **Cause:** EvalPlanQual has its own copy of each subplan, whose scan ran the query again.
 - **Fix:** The copy reads the stored rows of the original scan.
-- **Test:** `test_recheck_reads_the_first_result_of_a_subquery` in `tests/test_repeated_evaluation.py`.
+- **Test:** `test_recheck_reads_the_first_result_of_a_subquery` in `tests/queries/test_repeated_evaluation.py`.

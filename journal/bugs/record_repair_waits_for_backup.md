@@ -13,4 +13,4 @@ could then read old records with a valid checksum.
 A power loss during or right after the replacement was suspected too. It lost nothing in eight trials on a loop device,
 with and without a checkpoint: the commit of a `TRUNCATE` is synchronous, and precedes the removal of the old files.
 
-**Test.** `test_replacement_of_a_record_table_does_not_wait_for_a_backup` in `tests/test_store_damage.py`.
+**Test.** `test_replacement_of_a_record_table_does_not_wait_for_a_backup` in `tests/storage/test_store_damage.py`.

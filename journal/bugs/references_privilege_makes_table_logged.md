@@ -12,4 +12,4 @@
   referencing rows after a crash would lose committed rows, and a logged copy of the referenced keys would again put
   the other role's data into the WAL. The refusal changes nothing, and is the only safe outcome.
 - **Test:** `test_only_its_owner_makes_a_table_logged`, `test_postponed_conversion_needs_the_ownership_of_all_tables`
-  and the expected failure `test_key_to_the_unlogged_table_of_another_role` in `tests/test_hidden_rewrites.py`.
+  and the expected failure `test_key_to_the_unlogged_table_of_another_role` in `tests/ddl/test_implicit_rewrites.py`.

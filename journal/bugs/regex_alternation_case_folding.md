@@ -6,4 +6,4 @@
   Unicode's rules when it merges alternatives.
 - **Fix:** Such a set also contains the zero byte, which no text has, so RE2 keeps it a set. Cost: RE2
   cannot search for a case-insensitive prefix as a literal; not measured.
-- **Test:** `tests/sql_cases/regex_alternation_case_folding.sql`.
+- **Test:** `tests/queries/sql_cases/regex_alternation_case_folding.sql`.

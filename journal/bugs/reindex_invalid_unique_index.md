@@ -5,4 +5,4 @@
   index valid.
 - **Cause:** Keys needed `indisvalid` instead of `indisready`, and REINDEX read no row.
 - **Fix:** Ready keys are enforced, and REINDEX validates an invalid one in the session's memory.
-- **Test:** `tests/test_hidden_rewrites.py`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`.

@@ -10,4 +10,4 @@ That file had replaced another one during the verification.
 **Fix.** The answers differ. After the second, the node lists the leaders' files again, and verifies the new ones. If they
 change in each of 8 passes, it keeps the salvaged files until the next attempt of the copy.
 
-**Test.** `test_salvaged_file_stays_if_its_replacement_changes_during_the_verification` in `tests/test_store_damage.py`.
+**Test.** `test_salvaged_file_stays_if_its_replacement_changes_during_the_verification` in `tests/storage/test_store_damage.py`.

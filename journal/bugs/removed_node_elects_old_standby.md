@@ -7,4 +7,4 @@
 - **Fix:** A restarted standby asks for votes only after the nodes of its shard map have accepted its disk.
 - **Rejected:** Checking only before the promotion would leave the votes cast, so that the current coordinator would lose its detachment.
 - **Cost:** One more round trip in that election. Without those nodes, the promoted server could not have served either.
-- **Test:** `test_nodes_that_store_no_commits_elect_no_old_disk` in `tests/test_old_coordinator_disks.py`.
+- **Test:** `test_nodes_that_store_no_commits_elect_no_old_disk` in `tests/standby/test_old_coordinator_disks.py`.

@@ -11,5 +11,5 @@
 - **Open:** The error remains if the arguments are equal or no constants, and the body does have arbitrary rows,
   as with `row_number()` or LIMIT. Inlining would let the two calls differ, which is worse. A shared CTE would
   compute the same columns in PostgreSQL's executor.
-- **Test:** `test_unused_column_of_a_repeated_function_raises_no_error` in `tests/test_repeated_evaluation.py`,
+- **Test:** `test_unused_column_of_a_repeated_function_raises_no_error` in `tests/queries/test_repeated_evaluation.py`,
   whose last case is an expected failure.

@@ -7,4 +7,4 @@
   to the client.
 - **Fix:** Only the columns that a policy reads are computed below it, and the message goes only to the
   server log.
-- **Test:** `test_error_of_a_hidden_row_does_not_reach_the_client` in `tests/test_statement_binding.py`.
+- **Test:** `test_error_of_a_hidden_row_does_not_reach_the_client` in `tests/queries/test_statement_binding.py`.

@@ -7,4 +7,4 @@
   rows. Nothing rolled them back.
 - **Fix:** `EngineScan` runs every destination in a subtransaction if the plan can restart. That costs
   one subtransaction id.
-- **Test:** `test_replanned_insert_stores_each_row_once` in `tests/test_repeated_evaluation.py`.
+- **Test:** `test_replanned_insert_stores_each_row_once` in `tests/queries/test_repeated_evaluation.py`.

@@ -11,4 +11,4 @@ only of the shards that it writes.
 **Fix.** `assign_plan_to_leaders` also waits for the failover of the shards that the plan reads.
 
 **Test.** `test_write_to_a_replicated_table_waits_for_the_failover_of_its_source` in
-`tests/test_planned_changes.py`.
+`tests/replication/test_planned_changes.py`.

@@ -11,4 +11,4 @@ Any other request fails with 08006 once it has waited for a second, and the node
 Running queries, and so cursors, are not affected.
 
 **Test.** `test_vacuum_does_not_wait_for_a_removed_node` and `test_request_does_not_wait_for_a_removed_node` in
-`tests/test_hanging_disks.py`.
+`tests/storage/test_hanging_disks.py`.

@@ -7,4 +7,4 @@
 - **Fix:** Unless `is_scanned_once()` proves otherwise, a scan stores its rows from the first run,
   beyond `work_mem` in a temporary file.
 - **Test:** `test_rescanned_limit_has_the_same_row` and
-  `test_rescanned_rows_beyond_work_mem_keep_their_numbers` in `tests/test_repeated_evaluation.py`.
+  `test_rescanned_rows_beyond_work_mem_keep_their_numbers` in `tests/queries/test_repeated_evaluation.py`.

@@ -6,4 +6,4 @@
 - **Cause:** That setting decided whether commits wait.
 - **Fix:** The setting is constant. The stored role decides, through the confirmed WAL position in
   shared memory, which is the maximum while the standby is detached.
-- **Test:** `tests/test_commit_fence.py`, `test_alter_system_does_not_end_the_wait_for_the_standby`.
+- **Test:** `tests/transactions/test_commit_fence.py`, `test_alter_system_does_not_end_the_wait_for_the_standby`.

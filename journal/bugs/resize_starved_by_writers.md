@@ -16,4 +16,4 @@ writers of the shard wait for the open transactions.
 **Test.** `test_stop_under_overlapping_writers_fails_none`,
 `test_resize_under_overlapping_writers_completes` and
 `test_held_back_writer_passes_the_stop_if_it_blocks_an_earlier_one` in
-`tests/test_planned_changes.py`.
+`tests/replication/test_planned_changes.py`.

@@ -6,4 +6,4 @@
   underestimated broadcast there had failed. Only 64 MB were held back.
 - **Fix:** A plan of that shape that can restart holds back its whole result, in a temporary file.
 - **Test:** `test_query_restarts_after_some_nodes_have_sent_a_large_result` in
-  `tests/test_repeated_evaluation.py`.
+  `tests/queries/test_repeated_evaluation.py`.

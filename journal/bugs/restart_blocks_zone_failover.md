@@ -10,5 +10,5 @@
 - **Rejected:** The standby cannot simply confirm the coordinator's disk. It may have been detached
   without knowing it, which only the votes show.
 - **Test:** `test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced` in
-  `tests/test_old_coordinator_disks.py`. As an expected failure it had two nodes, with which no
+  `tests/standby/test_old_coordinator_disks.py`. As an expected failure it had two nodes, with which no
   election is automatic; it now has four.

@@ -13,5 +13,5 @@
   flush.
 - **Rejected:** Letting the nodes store a position before the layout is written needs no field, but
   does not expose a disk that was copied between the two steps.
-- **Test:** `tests/test_commit_quorum.py`, `test_restart_publishes_no_layout_that_most_nodes_lack` and
+- **Test:** `tests/transactions/test_commit_quorum.py`, `test_restart_publishes_no_layout_that_most_nodes_lack` and
   `test_disk_from_within_a_removal_needs_most_of_the_previous_nodes`.

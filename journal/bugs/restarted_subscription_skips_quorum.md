@@ -9,4 +9,4 @@
 - **Fix:** It first lets half of the nodes store a later position. That costs one flush at each start
   of a worker, and no worker starts to apply changes while most nodes are down.
 - **Test:** `test_restarted_worker_confirms_no_commit_that_the_nodes_lack` in
-  `tests/test_subscription_workers.py`.
+  `tests/clients/test_subscription_workers.py`.

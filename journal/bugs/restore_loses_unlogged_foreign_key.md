@@ -6,4 +6,4 @@
   table.
 - **Fix:** The referenced heap table becomes logged.
 - **Test:** `test_referenced_heap_table_becomes_logged` and
-  `test_chain_of_unlogged_tables_survives_a_crash` in `tests/test_hidden_rewrites.py`.
+  `test_chain_of_unlogged_tables_survives_a_crash` in `tests/ddl/test_implicit_rewrites.py`.

@@ -12,4 +12,4 @@ stayed, so the next start would report the file as damaged again.
 **Tried.** Verifying the marked files at the start, too. A restart of all nodes then left the source's unmarked damage
 unknown until its next scrub. With the marker, the start causes a copy, which finds that damage, and both replicas are repaired.
 
-**Test.** `test_restored_file_loses_its_unrepaired_marker` in `tests/test_replica_durability.py`.
+**Test.** `test_restored_file_loses_its_unrepaired_marker` in `tests/replication/test_replica_durability.py`.

@@ -6,4 +6,4 @@
 - **Fix:** `allocate_storage_id` makes the id unique first. `DROP DATABASE` skips ids that another
   database's files have, for orphans of release 0.2.0; it now reads the one-page files of all
   databases.
-- **Test:** `tests/test_transaction_ids.py`.
+- **Test:** `tests/transactions/test_transaction_ids.py`.

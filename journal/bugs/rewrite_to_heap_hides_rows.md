@@ -8,4 +8,4 @@
   version of its label `local`. The converting transaction's own snapshot gets the error if it saw other rows.
   This stores nothing, and costs one lookup in the system cache for each heap table of a statement.
 - **Rejected:** Freezing the copied rows would show later commits to the older snapshot.
-- **Test:** `tests/test_heap_conversions.py`.
+- **Test:** `tests/ddl/test_heap_conversions.py`.

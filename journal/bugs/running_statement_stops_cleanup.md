@@ -5,4 +5,4 @@
   procedure computed after COMMIT.
 - **Cause:** Neither had a statement snapshot by which the signal handler could confirm the list.
 - **Fix:** COPY runs with one. After COMMIT, the handler appends the portal's new snapshot to the list.
-- **Test:** `test_running_statement_stops_cleanup` in `tests/test_live_snapshots.py`.
+- **Test:** `test_running_statement_stops_cleanup` in `tests/transactions/test_live_snapshots.py`.

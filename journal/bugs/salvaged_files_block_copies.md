@@ -12,4 +12,4 @@ copied, which needed their space.
 live rows are in other files, which the leaders of the shards that lack a replica verify beforehand. Nothing is removed
 while any listed replica is damaged.
 
-**Test.** `test_full_node_reuses_or_removes_its_salvaged_files` in `tests/test_store_damage.py`.
+**Test.** `test_full_node_reuses_or_removes_its_salvaged_files` in `tests/storage/test_store_damage.py`.

@@ -9,4 +9,4 @@ replaced them were damaged.
 
 **Fix.** The request has the configured number of copies. The replicated shard is always verified.
 
-**Test.** `test_full_node_reuses_or_removes_its_salvaged_files` in `tests/test_store_damage.py`, with three copies.
+**Test.** `test_full_node_reuses_or_removes_its_salvaged_files` in `tests/storage/test_store_damage.py`, with three copies.

@@ -6,5 +6,5 @@
   had answered.
 - **Fix:** The stream's own connection carries the comparison. If the coordinator is lost, `mppctl promote`, or the WAL receiver after the
   promotion delay, ends the recovery and then holds the election.
-- **Test:** `tests/test_succession_recovery.py`,
+- **Test:** `tests/standby/test_failover_recovery.py`,
   `test_standby_starts_after_a_checkpoint_with_many_savepoints`.

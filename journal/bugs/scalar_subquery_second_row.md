@@ -7,4 +7,4 @@
   then ended the pipeline.
 - **Fix:** It emits a batch after all its candidates. A join that spills in several chunks keeps its output
   in a file until the last one.
-- **Test:** `tests/test_scalar_subqueries.py`.
+- **Test:** `tests/queries/test_scalar_subqueries.py`.

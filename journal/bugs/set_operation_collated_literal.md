@@ -5,4 +5,4 @@
 - **Cause:** Only a constant can be converted from the type `unknown`, and the binder converted a
   column.
 - **Fix:** PostgreSQL's executor runs such a set operation.
-- **Test:** `tests/sql_cases/set_operation_collated_literal.sql`.
+- **Test:** `tests/queries/sql_cases/set_operation_collated_literal.sql`.

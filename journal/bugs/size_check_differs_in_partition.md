@@ -9,4 +9,4 @@
   that `LIKE` copies. Such a statement reads the constraints and defaults of those tables once more.
 - **Rejected:** Undoing the first fix would leave such checks silently wrong. An update script would miss
   the databases that install the extension later.
-- **Test:** `test_check_with_a_size_function_from_before_the_extension` in `tests/test_hidden_values.py`.
+- **Test:** `test_check_with_a_size_function_from_before_the_extension` in `tests/clients/test_information_leaks.py`.

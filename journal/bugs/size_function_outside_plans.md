@@ -8,4 +8,4 @@
 - **Fix:** The hook after parse analysis qualifies the calls in a utility statement with schema `mpp`.
   Stored expressions therefore depend on the extension, and those that an earlier release stored must be
   set again. A support function in `pg_proc` would reach those too, but would change the host's catalog.
-- **Test:** `test_size_function_outside_plans` in `tests/test_hidden_values.py`.
+- **Test:** `test_size_function_outside_plans` in `tests/clients/test_information_leaks.py`.

@@ -7,4 +7,4 @@
 - **Fix:** The planner hook redirects them, and CALL's arguments are redirected after analysis. A SQL
   function that may call one is not inlined. See [size_function_outside_plans](size_function_outside_plans.md)
   for the rest.
-- **Test:** `test_size_functions_not_redirected` in `tests/test_hidden_values.py`.
+- **Test:** `test_size_functions_not_redirected` in `tests/clients/test_information_leaks.py`.

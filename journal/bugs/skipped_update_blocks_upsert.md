@@ -4,4 +4,4 @@
 - **Symptom:** The upsert waited although the row was only locked.
 - **Cause:** The lock announced an update before the trigger ran.
 - **Fix:** It announces none if the table has a BEFORE UPDATE trigger.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

@@ -6,4 +6,4 @@
   for cancellation.
 - **Fix:** `count_steps` does both for LIKE, trimming and regular expressions. `strpos`, `split_part`
   and `replace` search in linear time.
-- **Test:** `test_slow_string_kernel` in `tests/test_slow_expressions.py`.
+- **Test:** `test_slow_string_kernel` in `tests/queries/test_slow_expressions.py`.

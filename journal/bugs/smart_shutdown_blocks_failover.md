@@ -8,4 +8,4 @@
 - **Regression:** The review signalled both servers. The standby was promoted during its own shutdown, and never exited. A stopping
   standby now starts no election (`test_standby_in_a_smart_shutdown_is_not_promoted`).
 - **Cost:** The promotion ends the sessions that are still open, by default about 37 s after the signal.
-- **Test:** `test_coordinator_in_an_endless_smart_shutdown_is_replaced` in `tests/test_paused_workers.py`.
+- **Test:** `test_coordinator_in_an_endless_smart_shutdown_is_replaced` in `tests/standby/test_paused_workers.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A PostgreSQL source is planned without its reader, and the errors of that planning were final.
 - **Fix:** Sources are planned as a part of the analysis. After an error, PostgreSQL plans the enclosing query, and
   decides whether it is raised.
-- **Test:** `test_error_in_planning_a_source_is_left_to_postgres` in `tests/test_statement_binding.py`.
+- **Test:** `test_error_in_planning_a_source_is_left_to_postgres` in `tests/queries/test_statement_binding.py`.

@@ -19,5 +19,5 @@ row count and row id range match too. Keeping the distribution columns through V
 it leaves replicas that already disagree. The cost is one more read of the row id column, and
 version 3 of the node protocol.
 
-**Test.** `test_vacuum_of_only_some_replicas_loses_no_row` in `tests/test_split_races.py`, and
+**Test.** `test_vacuum_of_only_some_replicas_loses_no_row` in `tests/replication/test_split_races.py`, and
 `ShardControllerTest.SplitIsPublishedOnlyIfAllReplicasHaveTheSameParts`.

@@ -17,7 +17,7 @@ can now fail too, if it reads `ctid` or samples the same table before and after 
 lock for readers was rejected, because a long report would then block the resize.
 
 **Test.** `test_transaction_sees_one_ctid_for_each_row`, `test_statement_sees_one_ctid_for_each_row`
-and `test_bulk_modification_across_a_split_skips_no_row` in `tests/test_split_races.py`.
+and `test_bulk_modification_across_a_split_skips_no_row` in `tests/replication/test_split_races.py`.
 
 The review of the fix found that a lookup by unique key, which runs no plan, still showed a second
 `ctid` (`key_path_shows_second_ctid`). `route_keys` now makes the same check; see

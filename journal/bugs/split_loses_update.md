@@ -14,4 +14,4 @@ so all versions of a row stay together. In any other table, the split marks each
 that a snapshot may see as moved, and a writer that finds no newer version fails with 40001. So does
 one that meets a row which was really deleted between its snapshot and the split.
 
-**Test.** `test_update_does_not_take_an_updated_row_for_deleted` in `tests/test_split_races.py`.
+**Test.** `test_update_does_not_take_an_updated_row_for_deleted` in `tests/replication/test_split_races.py`.

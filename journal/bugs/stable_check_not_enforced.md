@@ -5,4 +5,4 @@
 - **Symptom:** COPY and bulk writes committed rows that violate `CHECK (day <= current_date)`.
 - **Cause:** As in [copy_where_drops_rows](copy_where_drops_rows.md); a NULL constraint passes.
 - **Fix:** The same.
-- **Test:** `tests/test_writes_on_nodes.py`, `tests/sql_cases/check_constraint_stable_expression.sql`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`, `tests/queries/sql_cases/check_constraint_stable_expression.sql`.

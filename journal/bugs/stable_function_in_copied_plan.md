@@ -6,4 +6,4 @@
   returns an arbitrary row.
 - **Fix:** It accepts only listed operators without a stable user-defined function on the coordinator.
   Equal calls without a column are evaluated once per execution.
-- **Test:** `test_cte_with_stable_function_is_computed_once` in `tests/test_repeated_evaluation.py`.
+- **Test:** `test_cte_with_stable_function_is_computed_once` in `tests/queries/test_repeated_evaluation.py`.

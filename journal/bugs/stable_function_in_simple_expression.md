@@ -10,4 +10,4 @@
   accepts only the lookup that follows `OAT_FUNCTION_EXECUTE`. Such calls now sort below a LIMIT, as calls
   from a query did already.
 - **Rejected:** Making such expressions non-simple would slow them down, and miss CALL and EXECUTE.
-- **Test:** `test_stable_function_has_one_result_outside_an_executor` in `tests/test_repeated_evaluation.py`.
+- **Test:** `test_stable_function_has_one_result_outside_an_executor` in `tests/queries/test_repeated_evaluation.py`.

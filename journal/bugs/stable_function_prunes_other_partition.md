@@ -5,4 +5,4 @@
 - **Cause:** PostgreSQL prunes when the executor starts, and only calls during its run were recognized as
   part of a statement.
 - **Fix:** The start and the end of the executor count too.
-- **Test:** `test_partition_pruning_gets_the_result_of_the_filter` in `tests/test_repeated_evaluation.py`.
+- **Test:** `test_partition_pruning_gets_the_result_of_the_filter` in `tests/queries/test_repeated_evaluation.py`.

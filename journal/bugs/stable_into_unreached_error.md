@@ -8,5 +8,5 @@
 - **Fix:** Every error of a plan with such an order is left to PostgreSQL's executor. A function's
   elements count as ordered rows, of which a reader may need only the first.
 - **Test:** `test_stable_function_raises_no_error_for_a_row_that_it_does_not_read` in
-  `tests/test_repeated_evaluation.py`, and `test_element_after_the_fetched_one_raises_no_error` in
-  `tests/test_unreached_expressions.py`.
+  `tests/queries/test_repeated_evaluation.py`, and `test_element_after_the_fetched_one_raises_no_error` in
+  `tests/queries/test_unreached_expressions.py`.

@@ -7,4 +7,4 @@
   inner order.
 - **Fix:** That order includes the keys of the row number.
 - **Test:** `test_stable_function_keeps_the_order_of_elements_and_branches` in
-  `tests/test_repeated_evaluation.py`.
+  `tests/queries/test_repeated_evaluation.py`.

@@ -9,4 +9,4 @@
 - **Fix:** It sorts the function's input rows by value, and their elements by position. The
   orders of UNION ALL and of a join's inputs precede the values.
 - **Test:** `test_stable_function_keeps_the_order_of_elements_and_branches` in
-  `tests/test_repeated_evaluation.py`.
+  `tests/queries/test_repeated_evaluation.py`.

@@ -7,4 +7,4 @@
 - **Fix:** It lists the repeatable nodes instead. With a stable user-defined function, a foreign table
   or `ARRAY(...)`, the coordinator now fetches the whole filtered target, and repeats a bulk
   modification that meets a contended row.
-- **Test:** `test_stable_function_with_limit_is_one_source` in `tests/test_repeated_evaluation.py`.
+- **Test:** `test_stable_function_with_limit_is_one_source` in `tests/queries/test_repeated_evaluation.py`.

@@ -8,4 +8,4 @@
   every query with a set function, VALUES or UNION ALL in PostgreSQL's executor was considered and
   rejected: a join of a large table with `unnest($1)` would send that table to the coordinator.
 - **Test:** `test_stable_function_keeps_the_lateral_order_in_a_branch` and
-  `test_stable_function_keeps_the_order_of_elements_and_branches` in `tests/test_repeated_evaluation.py`.
+  `test_stable_function_keeps_the_order_of_elements_and_branches` in `tests/queries/test_repeated_evaluation.py`.

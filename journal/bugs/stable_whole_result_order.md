@@ -7,4 +7,4 @@
 - **Fix:** Every result in a stable function is sorted, and so is the input of those aggregates, which
   share one order. That costs a sort of the result or of the aggregated values.
 - **Test:** `test_stable_function_repeats_the_result_of_a_whole_query` and
-  `test_stable_set_function_repeats_the_order_of_its_rows` in `tests/test_repeated_evaluation.py`.
+  `test_stable_set_function_repeats_the_order_of_its_rows` in `tests/queries/test_repeated_evaluation.py`.

@@ -6,5 +6,5 @@
 - **Cause:** Replicas were removed although fewer than half of the nodes could store that.
 - **Fix:** That now needs `mppctl start --force`. The cost is that writes stay refused while most
   nodes are down.
-- **Test:** `tests/test_old_coordinator_disks.py`,
+- **Test:** `tests/standby/test_old_coordinator_disks.py`,
   `test_minority_of_the_nodes_continues_only_when_forced`.

@@ -5,4 +5,4 @@
   committed a violation.
 - **Cause:** The cache of locked keys named the old version, whose status did not change.
 - **Fix:** A deletion or key change clears the table's cached keys.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

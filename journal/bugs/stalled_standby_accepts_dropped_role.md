@@ -11,4 +11,4 @@
 - **Tried:** An unconditional wait hung the workers of `pg_dump --role`.
 - **Cost:** A monitor that runs `SET ROLE`, or `set_config` with a parameter as the name, gets 08006 from a stalled standby.
 - **Test:** `test_stalled_standby_refuses_a_dropped_role`, `test_stalled_standby_uses_no_old_catalog_entry` and
-  `test_role_that_is_set_beside_an_exported_snapshot_is_checked_later` in `tests/test_standby_reads.py`.
+  `test_role_that_is_set_beside_an_exported_snapshot_is_checked_later` in `tests/standby/test_standby_reads.py`.

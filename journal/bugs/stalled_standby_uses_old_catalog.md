@@ -17,4 +17,4 @@
 - **Rejected:** Exempting only `mppctl` would keep monitors from seeing the stall, and an operator from calling
   `pg_wal_replay_resume`.
 - **Test:** `test_stalled_standby_*` and `test_table_of_a_new_schema_is_not_reported_as_missing` in
-  `tests/test_standby_reads.py`.
+  `tests/standby/test_standby_reads.py`.

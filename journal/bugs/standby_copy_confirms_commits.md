@@ -6,4 +6,4 @@
 - **Cause:** A name, which a copy shares, identified the standby.
 - **Fix:** Each run of the standby has a random token, which it sends in its stream and in its
   status. Only a stream with the token of the server at the partner's address confirms commits.
-- **Test:** `tests/test_commit_fence.py`, `test_copy_of_the_standby_confirms_no_commit`.
+- **Test:** `tests/transactions/test_commit_fence.py`, `test_copy_of_the_standby_confirms_no_commit`.

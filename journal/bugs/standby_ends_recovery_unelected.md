@@ -4,5 +4,5 @@
 - **Symptom:** It lost the election, and never streamed again. No release had this bug.
 - **Cause:** The votes were requested only after the recovery had ended.
 - **Fix:** The WAL receiver requests them first.
-- **Test:** `tests/test_succession_recovery.py`,
+- **Test:** `tests/standby/test_failover_recovery.py`,
   `test_standby_without_sessions_stays_in_recovery_without_the_votes`.

@@ -8,4 +8,4 @@
 - **Fix:** The standby reads the shard map that it has replayed. More than half of its nodes must know no later
   position, and so must those of the previous set during a change. A starting coordinator uses the same rule.
 - **Cost:** A removed node no longer counts toward a read while the coordinator is silent.
-- **Test:** `test_removed_node_confirms_no_read_of_the_standby` in `tests/test_old_coordinator_disks.py`.
+- **Test:** `test_removed_node_confirms_no_read_of_the_standby` in `tests/standby/test_old_coordinator_disks.py`.

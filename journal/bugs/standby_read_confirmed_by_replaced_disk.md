@@ -8,4 +8,4 @@
   newer than those and still lack a commit, so a restarted node counts only if all nodes answer, as in an election.
 - **Cost:** While the coordinator and a data node are down, a restarted node does not count toward a read on the standby.
   The protocol version is 5.
-- **Test:** `test_node_that_has_lost_a_commit_confirms_no_read_of_the_standby` in `tests/test_old_coordinator_disks.py`.
+- **Test:** `test_node_that_has_lost_a_commit_confirms_no_read_of_the_standby` in `tests/standby/test_old_coordinator_disks.py`.

@@ -13,4 +13,4 @@
 - **Corrected after the review:** `pg_dumpall` got 40001 for unrelated DDL (`dumpall_on_standby`), so
   without a lookup only plans with user objects do. A worker of `pg_dump` waited for the replay that
   its leader blocked (`parallel_dump_on_standby`), so queries of no table are exempt for all roles.
-- **Test:** `tests/test_standby_reads.py`.
+- **Test:** `tests/standby/test_standby_reads.py`.

@@ -7,4 +7,4 @@
 - **Cause:** No nodes that all reach each other have every shard. The stop accepts any synchronized replica on a running
   node, even one that cannot lead.
 - **Fix:** Open; none was tried. The stop could refuse. Two cut links would need the forwarding of rows by a third node.
-- **Test:** `test_planned_stop_beside_a_cut_link_fails_no_write` in `tests/test_machine_history.py` is an expected failure.
+- **Test:** `test_planned_stop_beside_a_cut_link_fails_no_write` in `tests/history/test_machine_history.py` is an expected failure.

@@ -9,4 +9,4 @@ the replicated tables were unavailable until the next start.
 
 **Fix.** It includes that shard.
 
-**Test.** `test_stop_refuses_the_last_copy_of_the_replicated_tables` in `tests/test_planned_changes.py`.
+**Test.** `test_stop_refuses_the_last_copy_of_the_replicated_tables` in `tests/replication/test_planned_changes.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** Loads crashed the coordinator, or refused valid rows.
 - **Cause:** The route used a subpartitioned table's column numbers as the root's.
 - **Fix:** Key columns and expressions are mapped to the root.
-- **Test:** `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/writes/test_writes_on_nodes.py`.

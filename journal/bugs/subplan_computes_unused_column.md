@@ -5,5 +5,5 @@
   executor runs the join above it, as for a volatile condition.
 - **Cause:** The subquery becomes an `MppQuery` with all its columns before PostgreSQL's planner removes the unused ones.
 - **Fix:** Open; none was tried.
-- **Test:** `test_unused_column_below_a_coordinator_join_raises_no_error` in `tests/test_speculative_errors.py` is an
+- **Test:** `test_unused_column_below_a_coordinator_join_raises_no_error` in `tests/queries/test_speculative_errors.py` is an
   expected failure.

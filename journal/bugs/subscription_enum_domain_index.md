@@ -4,4 +4,4 @@
 - **Symptom:** The apply worker stopped with "cannot cast type to anyenum".
 - **Cause:** The search query cast the domain to the operator's type.
 - **Fix:** It compares values of the base type.
-- **Test:** `tests/test_logical_replication.py`.
+- **Test:** `tests/clients/test_logical_replication.py`.

@@ -6,4 +6,4 @@
 - **Cause:** It commits asynchronously by default, and confirms its origin's position at its start.
 - **Fix:** With a standby, the worker commits synchronously, which costs a flush of the standby per
   transaction. At its start it waits until the standby has all flushed WAL.
-- **Test:** `tests/test_commit_fence.py`, `test_subscription_confirms_only_what_the_standby_has`.
+- **Test:** `tests/transactions/test_commit_fence.py`, `test_subscription_confirms_only_what_the_standby_has`.

@@ -7,4 +7,4 @@
   `run_in_subtransaction()` did not roll back after a failed commit.
 - **Fix:** It does. In parallel mode it ends with a rollback that keeps the locks.
 - **Test:** `test_leader_reads_in_the_parallel_plan_of_a_writing_statement` in
-  `tests/test_parallel_plans.py`.
+  `tests/queries/test_parallel_plans.py`.

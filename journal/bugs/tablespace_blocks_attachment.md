@@ -10,4 +10,4 @@
   replaced. A standby on the coordinator's machine is refused before it is stored.
 - **Limit:** `mppctl` removes no files of a tablespace that the server does not have yet. After an interrupted first
   copy, the operator must empty the directory that the error names.
-- **Test:** `tests/test_standby_tablespaces.py`.
+- **Test:** `tests/standby/test_standby_tablespaces.py`.

@@ -5,4 +5,4 @@
 - **Cause:** PostgreSQL first drops the orphans of the session's schema, which needed all shards.
 - **Fix:** During an outage, an orphan's storage id goes to a list of its schema. The next drop of a
   temporary distributed table in that schema frees it.
-- **Test:** `test_temporary_orphan_blocks_heap` in `tests/test_interrupted_drops.py`.
+- **Test:** `test_temporary_orphan_blocks_heap` in `tests/ddl/test_interrupted_drops.py`.

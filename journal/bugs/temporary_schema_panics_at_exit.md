@@ -5,4 +5,4 @@
 - **Cause:** Exit handlers run newest first. PostgreSQL adds one for the temporary schema, which aborts the transaction, after
   the handler that ends a committing process.
 - **Fix:** The next commit installs that handler again.
-- **Test:** `test_postmaster_death_during_the_wait_for_the_standby_is_no_panic` in `tests/test_standby.py`.
+- **Test:** `test_postmaster_death_during_the_wait_for_the_standby_is_no_panic` in `tests/standby/test_standby.py`.

@@ -6,4 +6,4 @@
 - **Cause:** The truncated list replaced the complete one, and omitted a snapshot that the floor had
   already passed.
 - **Fix:** While a list is truncated, the publisher keeps the snapshots before the session's floor.
-- **Test:** `test_truncated_list_drops_old_snapshot` in `tests/test_live_snapshots.py`.
+- **Test:** `test_truncated_list_drops_old_snapshot` in `tests/transactions/test_live_snapshots.py`.

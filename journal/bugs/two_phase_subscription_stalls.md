@@ -8,4 +8,4 @@
   table. If only a trigger writes one, the worker's error names the option.
 - **Test:** `test_two_phase_subscription_is_refused`,
   `test_older_two_phase_subscription_gets_no_distributed_table`, and the expected failure
-  `test_two_phase_subscription_stalls`, in `tests/test_subscription_workers.py`.
+  `test_two_phase_subscription_stalls`, in `tests/clients/test_subscription_workers.py`.

@@ -12,4 +12,4 @@
   exponentially, and is reached by a series of the minutes of a year. With 100 iterations, a daily balance over two
   years reached the limit.
 - **Cost:** That work is wasted. A bounded recursion of that size also moves such a query to the coordinator.
-- **Test:** `tests/test_unbounded_recursion.py`.
+- **Test:** `tests/queries/test_unbounded_recursion.py`.

@@ -9,4 +9,4 @@
   slot in the executor pool. If it is cancelled, it still uses a processor until it ends. A session
   has no other thread, and ignored its timeout meanwhile (`coordinator_regex_ignores_cancel`), so it uses
   PostgreSQL's matcher for such a search.
-- **Test:** `test_uninterruptible_call_blocks_queries` and `test_long_search_on_the_coordinator_can_be_cancelled` in `tests/test_slow_expressions.py`.
+- **Test:** `test_uninterruptible_call_blocks_queries` and `test_long_search_on_the_coordinator_can_be_cancelled` in `tests/queries/test_slow_expressions.py`.

@@ -21,5 +21,5 @@
   The review of that fix found that a publication of all tables then failed every start. A permanent error now leaves
   the table unlogged, with a warning (`test_table_that_cannot_become_logged_does_not_block_the_upgrade`).
   A lock timeout still fails the start (`test_locked_referenced_table_fails_the_upgrade_until_it_is_repeated`).
-  `test_upgrade_makes_a_referenced_table_logged` in `tests/test_upgrade.py` shows it.
-- **Test:** `tests/test_hidden_rewrites.py`.
+  `test_upgrade_makes_a_referenced_table_logged` in `tests/operations/test_upgrade.py` shows it.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`.

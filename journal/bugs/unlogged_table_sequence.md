@@ -6,4 +6,4 @@
 - **Cause:** PostgreSQL resets an unlogged sequence, but the distributed table keeps its rows.
 - **Fix:** Such a table's sequences become logged after each statement, and in the upgrade.
   PostgreSQL's copy of a sequence skips the WAL record of up to 32 values, so that count is reset.
-- **Test:** `tests/test_hidden_rewrites.py`, `tests/test_upgrade.py`.
+- **Test:** `tests/ddl/test_implicit_rewrites.py`, `tests/operations/test_upgrade.py`.

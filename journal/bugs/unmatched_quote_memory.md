@@ -7,4 +7,4 @@
   longer one raises 53200 with a hint about quotes. A first version limited the whole line; its review
   showed that a dump with two wide values in a row then failed to restore.
 - **Test:** `test_unmatched_quote_memory` and `test_line_may_exceed_the_limit_of_a_field` in
-  `tests/test_load_memory.py`.
+  `tests/load/test_load_memory.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** The elements of `unnest` came as first, first, second, second.
 - **Cause:** The order was the subquery's keys and the ordinality, which do not identify the input row.
 - **Fix:** `break_ties()` numbers the input rows first.
-- **Test:** `tests/sql_cases/unnest_order_tied_rows.sql`.
+- **Test:** `tests/queries/sql_cases/unnest_order_tied_rows.sql`.

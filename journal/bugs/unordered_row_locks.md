@@ -19,4 +19,4 @@
   A statement that assigns a key, or inserts its deleted rows
   again, and has a volatile condition locks in the order of that key, without which a chain of keys gets 23505 every
   time. Locking all candidates first would wait for rows that PostgreSQL does not lock.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

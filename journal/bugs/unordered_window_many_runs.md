@@ -5,4 +5,4 @@
 - **Cause:** The sorter merged runs although it had no keys.
 - **Fix:** It reads them one after another.
 - **Test:** `test_window_without_keys_keeps_the_order_of_spilled_rows` in
-  `tests/test_implied_orders.py`.
+  `tests/queries/test_implied_orders.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A PostgreSQL source counted as needed if all its columns were, also if it had none.
 - **Fix:** Its rows must be needed too.
 - **Test:** `test_unreached_function_without_a_used_column_raises_no_error` in
-  `tests/test_unreached_expressions.py`.
+  `tests/queries/test_unreached_expressions.py`.

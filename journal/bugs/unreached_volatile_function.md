@@ -5,5 +5,5 @@
   locked rows that were never read.
 - **Cause:** The engine reads every PostgreSQL source to its end.
 - **Fix:** Neither may be a source, so PostgreSQL's executor runs the joins above it, over table scans.
-- **Test:** `tests/sql_cases/unreached_volatile_function.sql`, and
-  `test_locking_subquery_locks_only_the_rows_that_are_read` in `tests/test_repeated_evaluation.py`.
+- **Test:** `tests/queries/sql_cases/unreached_volatile_function.sql`, and
+  `test_locking_subquery_locks_only_the_rows_that_are_read` in `tests/queries/test_repeated_evaluation.py`.

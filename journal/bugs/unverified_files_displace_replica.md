@@ -15,4 +15,4 @@ A return within `mpp.repair_delay` removes nothing, and still reads none.
 A verifying copy now discards what an unverifying one has staged (`VerifyingCopyTakesOverNoUnverifiedFile`), and fetches
 those files again.
 
-**Test.** `test_returning_node_verifies_its_files_before_it_displaces_a_replica` in `tests/test_replica_durability.py`.
+**Test.** `test_returning_node_verifies_its_files_before_it_displaces_a_replica` in `tests/replication/test_replica_durability.py`.

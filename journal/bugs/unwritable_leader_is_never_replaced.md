@@ -10,4 +10,4 @@ although their followers were healthy.
 **Fix.** After a failed write, each report of the node includes a trial write. While that fails, the node
 counts as unusable, so its leaderships move and it gets no copies. A full disk does not count.
 
-**Test.** `test_leader_that_cannot_create_files_is_replaced` in `tests/test_replica_durability.py`.
+**Test.** `test_leader_that_cannot_create_files_is_replaced` in `tests/replication/test_replica_durability.py`.

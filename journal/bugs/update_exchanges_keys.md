@@ -17,4 +17,4 @@
 - **Long chains:** A chain that exceeded one batch of the session, or the nodes' write buffers, got 23505 although
   it succeeds in a heap's order. The coordinator now orders the rows of every table by their keys, and not only
   those of tables with triggers. Cost: an UPDATE or MERGE on the coordinator that assigns a key reads its rows twice.
-- **Test:** `tests/test_key_cycles.py`.
+- **Test:** `tests/writes/test_key_cycles.py`.

@@ -7,4 +7,4 @@
 - **Cause:** Stable expressions stayed below the sort, which reads all rows first.
 - **Fix:** All SET expressions are evaluated above it.
 - **Test:** `test_assignment_sees_the_effect_of_an_earlier_one_in_a_join` in
-  `tests/test_row_read_ahead.py`.
+  `tests/writes/test_row_read_ahead.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The keys were listed by their insert triggers, but update triggers were always taken as
   covered.
 - **Fix:** An update trigger is covered only if its constraint is in that list.
-- **Test:** `tests/sql_cases/update_with_disabled_insert_trigger.sql`.
+- **Test:** `tests/queries/sql_cases/update_with_disabled_insert_trigger.sql`.

@@ -11,4 +11,4 @@ was taken for two copies.
 **Fix.** An empty machine derives the mirrors as 0.1.0 placed them, a following mirror is started when its
 node is refused, and a mirror that nothing replaces is kept.
 
-**Test.** `tests/test_upgrade.py`.
+**Test.** `tests/operations/test_upgrade.py`.

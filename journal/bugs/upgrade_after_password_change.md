@@ -6,4 +6,4 @@
 - **Cause:** `mppctl` logged in to update the extension before the coordinator could pass the password on.
 - **Fix:** A data node of 0.2.0 or later that refuses the password is updated by a later `start`. The update
   changes nothing that a data node uses.
-- **Test:** `test_upgrade_after_password_change` in `tests/test_upgrade.py`.
+- **Test:** `test_upgrade_after_password_change` in `tests/operations/test_upgrade.py`.

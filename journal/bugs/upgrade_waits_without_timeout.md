@@ -15,4 +15,4 @@ It first waits for a standby that starts late (`upgrade_with_late_standby`). It 
 privilege, because that hid the users' own grants from `pg_dump` (`upgrade_hides_privileges_from_dump`). Where it must
 revoke, as on a view that default privileges had made writable, it corrects `pg_init_privs` afterwards.
 
-**Test.** `tests/test_upgrade_recovery.py`.
+**Test.** `tests/operations/test_upgrade_recovery.py`.

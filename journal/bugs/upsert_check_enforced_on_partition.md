@@ -4,4 +4,4 @@
 - **Symptom:** A conflicting proposed row was not checked.
 - **Cause:** The comparison of constraints also counted those that are NOT ENFORCED.
 - **Fix:** It counts only enforced ones.
-- **Test:** `tests/sql_cases/upsert_check_enforced_on_partition.sql`.
+- **Test:** `tests/queries/sql_cases/upsert_check_enforced_on_partition.sql`.

@@ -5,4 +5,4 @@
 - **Cause:** Only triggers kept a batch from being inserted ahead.
 - **Fix:** So does any volatile code between two rows, and a row limit. Cost: 2,000 such rows took 683 to
   1,210 ms instead of 8 ms on a busy machine.
-- **Test:** `tests/sql_cases/upsert_function_sees_later_rows.sql`, `tests/test_row_read_ahead.py`.
+- **Test:** `tests/queries/sql_cases/upsert_function_sees_later_rows.sql`, `tests/writes/test_row_read_ahead.py`.

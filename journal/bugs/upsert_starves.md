@@ -6,4 +6,4 @@
   concurrent update.
 - **Fix:** An overtaken lookup joins the queue, and an overtaken lock request queues for the newest
   version. The upsert then waited for 10 to 22 commits, and an UPDATE for up to 11.
-- **Test:** `tests/test_row_read_ahead.py`.
+- **Test:** `tests/writes/test_row_read_ahead.py`.

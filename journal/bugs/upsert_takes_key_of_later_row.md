@@ -7,4 +7,4 @@
 - **Fix:** An ordered upsert that may change a key runs on the coordinator, which checks each changed key
   before the next row. Cost: a round trip per changed key; 5,000 took 840 to 1,405 ms instead of 6 to 13
   ms on a busy machine.
-- **Test:** `tests/sql_cases/upsert_takes_key_of_later_row.sql`, `tests/test_writes_on_nodes.py`.
+- **Test:** `tests/queries/sql_cases/upsert_takes_key_of_later_row.sql`, `tests/writes/test_writes_on_nodes.py`.

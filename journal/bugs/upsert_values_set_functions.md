@@ -5,4 +5,4 @@
 - **Cause:** The change query copied some fields of the statement, and ignored `hasTargetSRFs`.
 - **Fix:** A statement qualifies only if it equals a copy of its known fields. Cost: such a statement
   runs on the coordinator.
-- **Test:** `tests/sql_cases/upsert_values_set_functions.sql`.
+- **Test:** `tests/queries/sql_cases/upsert_values_set_functions.sql`.

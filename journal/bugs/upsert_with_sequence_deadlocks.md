@@ -6,4 +6,4 @@
 - **Cause:** Without the read-ahead, the source was sorted by its bytes, not by the key.
 - **Fix:** An upsert's scans are sorted by its key.
 - **Test:** `test_upserts_from_two_tables_lock_their_keys_in_one_order` in
-  `tests/test_row_read_ahead.py`.
+  `tests/writes/test_row_read_ahead.py`.

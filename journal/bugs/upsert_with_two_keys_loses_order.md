@@ -6,4 +6,4 @@
   that key.
 - **Fix:** With several arbiters, the coordinator keeps the source's order.
 - **Test:** `test_first_row_of_a_window_partition_wins_in_the_second_key` in
-  `tests/test_row_read_ahead.py`.
+  `tests/writes/test_row_read_ahead.py`.

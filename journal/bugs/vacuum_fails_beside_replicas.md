@@ -8,4 +8,4 @@
 
 **Fix.** It needs one replica of each shard, and is repeated like a read after the loss of a node.
 
-**Test.** `tests/test_vacuum_failover.py`.
+**Test.** `tests/replication/test_vacuum_failover.py`.

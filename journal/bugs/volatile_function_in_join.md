@@ -8,5 +8,5 @@
 - **Fix:** `plan_effects.cc` lists the plan nodes and their expressions, and includes built-in functions
   and domain constraints. `nextval()` runs ahead only if nothing else has an effect. Cost: other
   statements take round trips for each row.
-- **Test:** The files of these three names in `tests/sql_cases/`, and
-  `tests/test_row_read_ahead.py`.
+- **Test:** The files of these three names in `tests/queries/sql_cases/`, and
+  `tests/writes/test_row_read_ahead.py`.

@@ -11,4 +11,4 @@
 - **No bug:** The genetic optimizer keeps the order. A volatile filter of the target runs on all its rows before a
   join, as in release 0.2.0, and as in PostgreSQL without an index scan.
 - **Test:** `test_volatile_join_does_not_compare_all_pairs` and
-  `test_volatile_join_of_partitions_locks_in_the_order_of_other_updates` in `tests/test_row_read_ahead.py`.
+  `test_volatile_join_of_partitions_locks_in_the_order_of_other_updates` in `tests/writes/test_row_read_ahead.py`.

@@ -8,4 +8,4 @@
 - **Fix:** Partitions are scanned in the lock order, and a join is sorted below its volatile SET
   expressions.
 - **Test:** `test_volatile_update_locks_in_the_order_of_other_updates` in
-  `tests/test_row_read_ahead.py`.
+  `tests/writes/test_row_read_ahead.py`.

@@ -7,4 +7,4 @@
 - **Cause:** In both cases, the standby's replay position is beyond the position with which it was
   compared.
 - **Fix:** The servers compare a record instead, once per stream.
-- **Test:** `tests/test_old_coordinator_disks.py`, the tests `*_does_not_stop_the_coordinator`.
+- **Test:** `tests/standby/test_old_coordinator_disks.py`, the tests `*_does_not_stop_the_coordinator`.

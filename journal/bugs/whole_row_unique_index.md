@@ -6,4 +6,4 @@
   has NULL there.
 - **Fix:** Such an index is checked by loading the table, which evaluates the key as the index does.
   Cost: each transaction that writes the table reads all of it.
-- **Test:** `tests/sql_cases/whole_row_unique_index.sql`.
+- **Test:** `tests/queries/sql_cases/whole_row_unique_index.sql`.

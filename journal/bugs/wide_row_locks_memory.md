@@ -5,4 +5,4 @@
 - **Cause:** Requests were bounded by rows, and returned all values.
 - **Fix:** A request has a limit in bytes (a protocol change), and the session reads further values on
   demand. The same check takes 70 MB.
-- **Test:** `tests/test_wide_values.py`.
+- **Test:** `tests/queries/test_wide_values.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** `row_number() OVER ()` ignored a sorted subquery beside `dense_rank() OVER ()`.
 - **Cause:** Sort keys for the subquery's order would have split the peers, so the window got none.
 - **Fix:** The functions that read peer groups get an operator of their own.
-- **Test:** `tests/sql_cases/window_order_beside_rank.sql`.
+- **Test:** `tests/queries/sql_cases/window_order_beside_rank.sql`.

@@ -6,4 +6,4 @@
 - **Fix:** Windows run in PostgreSQL's order. One that shows the order of its peers numbers them, and
   later ones sort by that number too. PostgreSQL's executor runs a function that needs both that order
   and the peer groups.
-- **Test:** `tests/sql_cases/windows_share_peer_order.sql`, and `tests/test_implied_orders.py`.
+- **Test:** `tests/queries/sql_cases/windows_share_peer_order.sql`, and `tests/queries/test_implied_orders.py`.

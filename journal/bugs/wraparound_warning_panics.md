@@ -5,5 +5,5 @@
 - **Cause:** The warning for the subtransaction's id was a notice, whose protection assigned that id
   again.
 - **Fix:** A notice protects the id only if its subtransaction already has one.
-- **Test:** `tests/test_transaction_ids.py`,
+- **Test:** `tests/transactions/test_transaction_ids.py`,
   `test_savepoint_gets_an_id_during_the_wraparound_warning`.

@@ -14,4 +14,4 @@ fails with 40001 if one has changed. It could not have committed.
 The first fix disconnected the node as soon as the map omitted it. The review showed that a stall of 9 s then
 failed the cursors that cannot be repeated, although they needed no disk (`reads_fail_in_short_disk_hang`).
 
-**Test.** `tests/test_hanging_disks.py`. `test_hanging_disk_fails_a_writer_but_no_cursor` fails if that disconnection returns.
+**Test.** `tests/storage/test_hanging_disks.py`. `test_hanging_disk_fails_a_writer_but_no_cursor` fails if that disconnection returns.

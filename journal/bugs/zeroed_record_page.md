@@ -11,4 +11,4 @@ with a wrong checksum kept the engine from ever starting (`damaged_small_segment
 no intact copy of its records (`damaged_small_segment.md`) presents an empty disk, so it is copied again if its shards have other replicas, and refused
 and left unchanged otherwise. That costs one small row per flush, and a second scan at the start.
 
-**Test.** `tests/test_store_damage.py`.
+**Test.** `tests/storage/test_store_damage.py`.

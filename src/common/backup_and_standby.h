@@ -12,8 +12,8 @@ inline constexpr char kSegmentDirectory[] = "mpp_segments";
 // Exists on a coordinator whose standby has been promoted.
 inline constexpr char kSupersededFileName[] = "mpp_superseded";
 
-// The SuccessionState of a coordinator or a standby.
-inline constexpr char kSuccessionFileName[] = "mpp_succession";
+// The CoordinatorState of a coordinator or a standby.
+inline constexpr char kCoordinatorStateFileName[] = "mpp_succession";
 
 // Holds a random text that is appended to the application_name and the replication slot of a
 // standby. A replaced standby that is still running thus cannot confirm a commit in place of its

@@ -381,7 +381,7 @@ TEST_F(QueryManagerTest, SessionSendsRowsToTheNodes) {
   };
   const PlanNode keys = builder_.make_parent(
       ExchangeOperator{ExchangeKind::kBroadcast, {}, {kCoordinatorIndex}, all_nodes_},
-      builder_.make_external_scan(0, {{TypeId::kInt64}}));
+      builder_.make_postgres_scan(0, {{TypeId::kInt64}}));
   EXPECT_THAT(finish_query(start_query(
                   builder_.make_equijoin(JoinKind::kInner, keys, make_scan(kSparse)), {source})),
               testing::ElementsAre("7|7|0|", "8|8|1|"));

@@ -58,7 +58,7 @@ struct ValuesOperator {
 
 // No children. Coordinator only: rows of a PostgreSQL plan, from
 // QueryEnvironment::external_sources.
-struct ExternalScanOperator {
+struct PostgresScanOperator {
   uint32_t source_index = 0;
   std::vector<ColumnId> columns;
 };
@@ -428,7 +428,7 @@ struct ExportOperator {
 };
 
 using Operator =
-    std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
+    std::variant<ScanOperator, ValuesOperator, PostgresScanOperator, FilterOperator,
                  ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
                  LimitOperator, WindowOperator, AppendOperator, ExchangeOperator,
                  SharedScanOperator, UnnestOperator, RankFilterOperator, CopyScanOperator,

@@ -28,7 +28,7 @@ struct OperatorStatistics {
   uint64_t nanoseconds = 0;
 };
 
-// Sets the next batch of an ExternalScanOperator, with all its `columns`; returns false at the end.
+// Sets the next batch of an PostgresScanOperator, with all its `columns`; returns false at the end.
 using ExternalSource = std::function<bool(Batch&)>;
 
 // Adds rows to the node's buffer for the table. Does not block. Calls `done` once,

@@ -1,7 +1,7 @@
 #include "common/spill_directory.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/ddl/subscriptions.h"
-#include "coordinator/succession/succession_worker.h"
+#include "coordinator/failover/failover_worker.h"
 #include "datanode/datanode.h"
 #include "datanode/segment_log.h"
 #include "postgres/copy_fence.h"
@@ -29,7 +29,7 @@ void _PG_init() {
   } else if (mpp::get_node_role() == mpp::NodeRole::kCoordinator) {
     mpp::initialize_cluster();
     mpp::initialize_statements();
-    mpp::initialize_succession();
+    mpp::initialize_coordinator_failover();
     mpp::disable_parallel_apply();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");

@@ -94,7 +94,7 @@ class PhysicalPlanner {
                          : make_single_distribution(kCoordinatorIndex));
   }
 
-  Subplan plan_operator(ExternalScanOperator& /*scan*/, PlanNode& node,
+  Subplan plan_operator(PostgresScanOperator& /*scan*/, PlanNode& node,
                         Requirement /*requirement*/) {
     return plan_leaf(node, node.estimated_row_count, make_single_distribution(kCoordinatorIndex));
   }

@@ -119,7 +119,7 @@ void visit_column_definitions(Operator& operation, absl::FunctionRef<void(Column
   const auto visit_ids = [&](std::vector<ColumnId>& ids) { std::ranges::for_each(ids, visit); };
   std::visit(absl::Overload{[&](ScanOperator& scan) { visit_named(scan.columns); },
                             [&](ValuesOperator& values) { visit_ids(values.columns); },
-                            [&](ExternalScanOperator& scan) { visit_ids(scan.columns); },
+                            [&](PostgresScanOperator& scan) { visit_ids(scan.columns); },
                             [&](ProjectOperator& project) { visit_named(project.expressions); },
                             [&](WindowOperator& window) { visit_named(window.functions); },
                             [&](AppendOperator& append) { visit_ids(append.columns); },

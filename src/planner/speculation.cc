@@ -86,7 +86,7 @@ class DemandAnalysis {
     return std::ranges::count_if(scan.filters, can_raise_error) > (rows_ == RowDemand::kAll);
   }
 
-  bool check_operator(const ExternalScanOperator& scan, const PlanNode& /*node*/) const {
+  bool check_operator(const PostgresScanOperator& scan, const PlanNode& /*node*/) const {
     return rows_ != RowDemand::kAll ||
            !std::ranges::all_of(scan.columns, [&](ColumnId id) { return is_demanded(id); });
   }

@@ -14,13 +14,13 @@
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
-#include "transaction/succession/succession.h"
+#include "transaction/failover/coordinator_failover.h"
 
 namespace mppctl {
 namespace {
 
+using mpp::CoordinatorRole;
 using mpp::kAttachedFileName;
-using mpp::SuccessionRole;
 
 constexpr char kAutomaticSettingsFileName[] = "postgresql.auto.conf";
 // The partner is only asked in order to catch mistakes, so its silence must not delay a promotion.
@@ -37,8 +37,8 @@ bool has_file(const Server& server, const char* name) {
   return fs::exists(server.get_data_directory() / name);
 }
 
-std::optional<SuccessionRole> read_succession_role(const Server& server) {
-  const auto state = mpp::read_succession_state(server.get_data_directory());
+std::optional<CoordinatorRole> read_coordinator_role(const Server& server) {
+  const auto state = mpp::read_coordinator_state(server.get_data_directory());
   return state ? std::optional(state->role) : std::nullopt;
 }
 
@@ -46,12 +46,12 @@ std::optional<SuccessionRole> read_succession_role(const Server& server) {
 // mark.
 bool is_attached(const Server& server) {
   if (has_file(server, kAttachedFileName)) return true;
-  const auto state = mpp::read_succession_state(server.get_data_directory());
+  const auto state = mpp::read_coordinator_state(server.get_data_directory());
   const std::string suffix =
       read_first_line(server.get_data_directory() / mpp::kReplicaNameSuffixFileName);
   return state && state->own_name == server.get_node().name + suffix &&
-         (state->role == SuccessionRole::kPromoting ||
-          (state->role == SuccessionRole::kStandby && !state->records.empty()));
+         (state->role == CoordinatorRole::kPromoting ||
+          (state->role == CoordinatorRole::kStandby && !state->records.empty()));
 }
 
 // Returns "complete", "lost" or "timeout".
@@ -112,10 +112,10 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
     Connection connection = connect_to_node(config, *partner, timeout_seconds);
     if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
     const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
-    if (!status || status->state.role == SuccessionRole::kStandby) return PartnerState{};
+    if (!status || status->state.role == CoordinatorRole::kStandby) return PartnerState{};
     // The data nodes have rejected the partner, for example as left over from before a restore.
     if (status->history_state == mpp::HistoryState::kOutdated) return PartnerState{};
-    return PartnerState{false, status->timeline, status->state.role == SuccessionRole::kAlone};
+    return PartnerState{false, status->timeline, status->state.role == CoordinatorRole::kAlone};
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
@@ -138,14 +138,14 @@ std::optional<PartnerState> find_partner_state(const ClusterConfig& config, cons
   const Server local(*partner, server.get_data_directory().parent_path());
   if (partner->host != config.local_host || !local.has_data_directory())
     return probe_partner(config, server, timeout_seconds);
-  const std::optional<SuccessionRole> role = read_succession_role(local);
+  const std::optional<CoordinatorRole> role = read_coordinator_role(local);
   if (is_replica(local)) {
-    return PartnerState{true, role == SuccessionRole::kPromoting ? read_timeline(local) + 1 : 0};
+    return PartnerState{true, role == CoordinatorRole::kPromoting ? read_timeline(local) + 1 : 0};
   }
   const bool may_commit =
-      role != SuccessionRole::kStandby && !has_file(local, mpp::kSupersededFileName);
+      role != CoordinatorRole::kStandby && !has_file(local, mpp::kSupersededFileName);
   return PartnerState{false, may_commit ? read_timeline(local) : 0,
-                      may_commit && role == SuccessionRole::kAlone};
+                      may_commit && role == CoordinatorRole::kAlone};
 }
 
 bool is_superseded(const ClusterConfig& config, const Server& server,
@@ -155,7 +155,7 @@ bool is_superseded(const ClusterConfig& config, const Server& server,
   const std::optional<PartnerState> partner = find_partner_state(config, server, timeout_seconds);
   if (!partner) return false;
   // After pg_promote(), a standby that is not elected can only be replaced.
-  if (read_succession_role(server) == SuccessionRole::kStandby) return partner->is_alone;
+  if (read_coordinator_role(server) == CoordinatorRole::kStandby) return partner->is_alone;
   return partner->timeline > read_timeline(server);
 }
 
@@ -239,13 +239,13 @@ Server select_pair_server(const ClusterConfig& config, const fs::path& directory
 // need not vote, unless they must check the disk of the server of `connection`. Returns whether
 // that is so, and the partner had `expected_role`.
 bool fence_local_partner(Connection& connection, const Server& partner,
-                         SuccessionRole expected_role, Clock::time_point deadline) {
+                         CoordinatorRole expected_role, Clock::time_point deadline) {
   const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
   if (!status || status->history_state != mpp::HistoryState::kConfirmed ||
-      read_succession_role(partner) != expected_role)
+      read_coordinator_role(partner) != expected_role)
     return false;
   partner.stop(true, deadline);
-  return read_succession_role(partner) == expected_role;
+  return read_coordinator_role(partner) == expected_role;
 }
 
 // Throws unless the coordinator of `connection` is accepted by the data nodes, or `server` has no
@@ -443,7 +443,7 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
           fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
       // A coordinator that waits for a lost standby answers no query of a catalog.
       const std::optional<mpp::PartnerStatus> status = fetch_status(*connection);
-      const char* query = status && status->state.role == SuccessionRole::kAlone
+      const char* query = status && status->state.role == CoordinatorRole::kAlone
                               ? "SELECT extversion = '" MPP_VERSION
                                 "' FROM pg_extension WHERE extname = 'pg_mpp'"
                               : "SELECT to_regproc('mpp.run_succession_command') IS NOT NULL";
@@ -535,7 +535,7 @@ void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>&
 }
 
 void clear_standby_requirement(const fs::path& data_directory) {
-  fs::remove(data_directory / mpp::kSuccessionFileName);
+  fs::remove(data_directory / mpp::kCoordinatorStateFileName);
   const fs::path path = data_directory / kAutomaticSettingsFileName;
   struct stat status;
   check_system_call(stat(path.c_str(), &status), "find", path);
@@ -557,7 +557,8 @@ void promote_standby(const Options& options) {
   const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
   const Server server = select_pair_server(
       config, directory, options, "standby coordinator", [](const Server& candidate) {
-        return is_replica(candidate) || read_succession_role(candidate) >= SuccessionRole::kStandby;
+        return is_replica(candidate) ||
+               read_coordinator_role(candidate) >= CoordinatorRole::kStandby;
       });
   const std::string& name = server.get_node().name;
   if (!is_attached(server)) {
@@ -570,7 +571,7 @@ void promote_standby(const Options& options) {
       connect_for_promotion(config, server, make_launch_context(config, directory, options, lock));
   const Server partner(*config.find_partner(server.get_node()), directory);
   const bool is_fenced =
-      fence_local_partner(connection, partner, SuccessionRole::kPrimary, deadline);
+      fence_local_partner(connection, partner, CoordinatorRole::kPrimary, deadline);
   win_election(config, server.get_node(), connection, options.is_forced || is_fenced, deadline);
   if (partner.has_data_directory()) partner.stop(true, deadline);
   if (!wait_until(
@@ -608,11 +609,11 @@ void detach_standby(const Options& options) {
   const Server standby(*partner, directory);
   const auto discard_attachment = [&] {
     fs::remove(standby.get_data_directory() / kAttachedFileName);
-    fs::remove(standby.get_data_directory() / mpp::kSuccessionFileName);
+    fs::remove(standby.get_data_directory() / mpp::kCoordinatorStateFileName);
     sync_path(standby.get_data_directory());
   };
   const bool is_fenced =
-      fence_local_partner(connection, standby, SuccessionRole::kStandby, context.deadline);
+      fence_local_partner(connection, standby, CoordinatorRole::kStandby, context.deadline);
   if (is_fenced) discard_attachment();
   try {
     win_election(config, server.get_node(), connection, options.is_forced || is_fenced,

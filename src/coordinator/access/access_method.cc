@@ -1,4 +1,4 @@
-#include "coordinator/access/index_interception.h"
+#include "coordinator/access/index/index_interception.h"
 #include "coordinator/access/row_access.h"
 #include "coordinator/access/table_scan.h"
 #include "coordinator/access/table_storage.h"

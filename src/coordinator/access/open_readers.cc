@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "coordinator/query/postgres_tree.h"
+#include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {

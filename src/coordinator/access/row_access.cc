@@ -5,12 +5,12 @@
 #include <ranges>
 
 #include "common/fault_point.h"
-#include "coordinator/access/index_checks.h"
-#include "coordinator/access/index_interception.h"
+#include "coordinator/access/index/index_checks.h"
+#include "coordinator/access/index/index_interception.h"
+#include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
-#include "coordinator/access/updated_keys.h"
-#include "coordinator/access/upsert_prefetch.h"
-#include "coordinator/catalog/own_rewrites.h"
+#include "coordinator/access/prefetch/upsert_prefetch.h"
+#include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/catalog/uncommitted_rewrites.h"
 
 extern "C" {
 #include "access/genam.h"

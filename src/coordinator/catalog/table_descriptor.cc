@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "coordinator/catalog/checked_indexes.h"
-#include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
+#include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"

@@ -10,9 +10,9 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
-#include "coordinator/ddl/later_foreign_keys.h"
 #include "coordinator/ddl/stored_size_functions.h"
 #include "coordinator/ddl/subscriptions.h"
+#include "coordinator/ddl/unlogged_foreign_keys.h"
 #include "coordinator/ddl/unlogged_tables.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
@@ -225,7 +225,7 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
   if (IsA(statement, AlterTableStmt)) {
     call_cpp([&] {
       run_outside_statement([&] {
-        suspended_table_oid = prepare_later_foreign_keys(*castNode(AlterTableStmt, statement));
+        suspended_table_oid = prepare_unlogged_foreign_keys(*castNode(AlterTableStmt, statement));
       });
     });
   }

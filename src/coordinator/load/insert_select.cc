@@ -172,7 +172,7 @@ class TableDestination final : public RowDestination {
     }
     set_write_root(
         plan,
-        {ExternalScanOperator{0, columns}, {}, columns, 0, source_plan.root.estimated_row_count},
+        {PostgresScanOperator{0, columns}, {}, columns, 0, source_plan.root.estimated_row_count},
         {kCoordinatorIndex}, get_relation(), sources);
     return plan;
   }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "coordinator/access/key_changes.h"
+#include "coordinator/access/key_order/key_changes.h"
 #include "coordinator/modify/change_query.h"
 
 namespace mpp {

@@ -8,10 +8,10 @@
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/modify/supported_statements.h"
 #include "coordinator/modify/volatile_targets.h"
+#include "coordinator/query/analysis/side_effects.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
-#include "coordinator/query/side_effects.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

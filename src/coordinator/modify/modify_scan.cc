@@ -6,7 +6,7 @@
 #include <map>
 #include <numeric>
 
-#include "coordinator/access/row_prefetch.h"
+#include "coordinator/access/prefetch/row_prefetch.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/modify/bulk_modification.h"

@@ -2,7 +2,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/modify/query_layers.h"
-#include "coordinator/query/side_effects.h"
+#include "coordinator/query/analysis/side_effects.h"
 
 extern "C" {
 #include "nodes/plannodes.h"

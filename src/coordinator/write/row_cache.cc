@@ -7,7 +7,7 @@
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
-#include "coordinator/catalog/own_rewrites.h"
+#include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/key_lookup.h"

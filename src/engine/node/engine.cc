@@ -7,7 +7,7 @@
 #include "engine/node/store_service.h"
 #include "engine/protocol.h"
 #include "network/tcp_mesh.h"
-#include "transaction/succession/vote_file.h"
+#include "transaction/failover/vote_file.h"
 
 namespace mpp {
 namespace {

@@ -10,7 +10,7 @@
 #include "engine/query_manager.h"
 #include "network/mesh.h"
 #include "storage/durable_store.h"
-#include "storage/table/scrubber.h"
+#include "storage/files/scrubber.h"
 
 namespace mpp {
 

@@ -7,7 +7,7 @@
 
 #include "common/vector_builder.h"
 #include "engine/store/row_lookup.h"
-#include "storage/table/row_id_file.h"
+#include "storage/files/row_id_file.h"
 
 namespace mpp {
 namespace {

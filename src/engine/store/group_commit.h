@@ -6,8 +6,8 @@
 
 #include "common/mutex.h"
 #include "storage/durable_store.h"
+#include "storage/files/segment_files.h"
 #include "storage/table/node_store.h"
-#include "storage/table/segment_files.h"
 
 namespace mpp {
 

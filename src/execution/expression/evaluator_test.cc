@@ -1,4 +1,4 @@
-// The kernels themselves are compared with PostgreSQL in tests/test_kernels.py.
+// The kernels themselves are compared with PostgreSQL in tests/queries/test_kernels.py.
 
 #include <gtest/gtest.h>
 

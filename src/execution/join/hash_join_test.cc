@@ -191,7 +191,7 @@ void HashJoinTest::check_random_join(uint64_t seed) {
 
   const auto make_input = [&](uint32_t index) {
     return random() % 2 == 0 ? builder_.make_scan(index, join_case.type_ids)
-                             : builder_.make_external_scan(index, join_case.type_ids);
+                             : builder_.make_postgres_scan(index, join_case.type_ids);
   };
   const PlanNode left = make_input(0);
   const PlanNode right = make_input(1);
@@ -374,7 +374,7 @@ TEST_F(HashJoinTest, ReusesATableOnlyForTheSameDefinitionAndContent) {
 }
 
 TEST_F(HashJoinTest, SkipsTheProbeSideOfAnEmptyBuild) {
-  const PlanNode probe = builder_.make_external_scan(0, {{TypeId::kInt64}});
+  const PlanNode probe = builder_.make_postgres_scan(0, {{TypeId::kInt64}});
   EXPECT_THAT(run(builder_.make_equijoin(JoinKind::kInner, probe, builder_.make_integer_scan(1, 1)),
                   {{make_integer_batch(100, get_identity)}, {}}),
               testing::IsEmpty());

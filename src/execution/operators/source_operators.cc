@@ -58,7 +58,7 @@ std::shared_ptr<Source> make_values_source(const ValuesOperator& values,
       });
 }
 
-std::shared_ptr<Source> make_external_source(const ExternalScanOperator& scan,
+std::shared_ptr<Source> make_external_source(const PostgresScanOperator& scan,
                                              const QueryEnvironment& environment) {
   if (scan.source_index >= environment.external_sources.size()) {
     throw_error(sqlstate::kInternalError, "external source {} does not exist", scan.source_index);
@@ -169,7 +169,7 @@ std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
         make_values_source(*values, slice.query.get_type_ids(values->columns)),
         slice.get_counters(node), values->columns, requirements.columns);
   }
-  if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
+  if (const auto* scan = std::get_if<PostgresScanOperator>(&node.operation)) {
     return make_source_operator(make_external_source(*scan, slice.query.environment),
                                 slice.get_counters(node), scan->columns, requirements.columns);
   }

@@ -25,7 +25,7 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
   // so only a blocking operator can ensure that.
   const bool is_streaming_aggregate =
       aggregate && aggregate->is_partial && !aggregate->keys.empty();
-  if (is_operator<ScanOperator, ValuesOperator, ExternalScanOperator>(node)) {
+  if (is_operator<ScanOperator, ValuesOperator, PostgresScanOperator>(node)) {
     factory = make_leaf_operator;
   } else if (is_operator<AggregateOperator, SortOperator, WindowOperator>(node) &&
              !is_streaming_aggregate) {

@@ -143,7 +143,7 @@ class NodeValidator {
               "a row does not match the columns");
     }
   }
-  void check_operator(const ExternalScanOperator& scan) {
+  void check_operator(const PostgresScanOperator& scan) {
     check_child_count(0);
     require(processes_.front() == kCoordinatorIndex, "an external scan is not in the session");
     define_columns(scan.columns);

@@ -72,7 +72,7 @@ TEST_F(RootExecutionTest, ExpandsEachRowOncePerSet) {
 TEST_F(RootExecutionTest, LimitSpansAppendedInputsAndSkipsTheRest) {
   const ExternalSource failing_source = [](Batch&) -> bool { throw std::logic_error("was read"); };
   const PlanNode append = make_append({make_values({1, 2}), make_values({}), make_values({3, 4, 5}),
-                                       builder_.make_external_scan(0, {{TypeId::kInt64}})});
+                                       builder_.make_postgres_scan(0, {{TypeId::kInt64}})});
   EXPECT_THAT(run(builder_.make_parent(LimitOperator{3, 1}, append), {failing_source}),
               ElementsAre("2|", "3|", "4|"));
   EXPECT_THAT(run(builder_.make_parent(LimitOperator{0}, append), {failing_source}), ElementsAre());
@@ -93,7 +93,7 @@ TEST_F(RootExecutionTest, PropagatesTheSameExceptionObject) {
     }
   };
   try {
-    run(builder_.make_external_scan(0, {{TypeId::kInt64}}), {source});
+    run(builder_.make_postgres_scan(0, {{TypeId::kInt64}}), {source});
     FAIL() << "no exception was thrown";
   } catch (const SourceError& error) {
     EXPECT_EQ(&error, thrown_error);

@@ -112,9 +112,9 @@ class PlanBuilder {
   PlanNode make_integer_scan(StorageId storage_id, size_t column_count) {
     return make_scan(storage_id, std::vector(column_count, TypeId::kInt64));
   }
-  PlanNode make_external_scan(uint32_t source_index, std::span<const TypeId> type_ids) {
+  PlanNode make_postgres_scan(uint32_t source_index, std::span<const TypeId> type_ids) {
     const std::vector<ColumnId> columns = add_columns(type_ids);
-    return make_node(ExternalScanOperator{source_index, columns}, {}, columns);
+    return make_node(PostgresScanOperator{source_index, columns}, {}, columns);
   }
   // Joins on the first column of each side.
   PlanNode make_equijoin(JoinKind kind, PlanNode left, PlanNode right) {

@@ -13,9 +13,9 @@
 #include "common/log.h"
 #include "common/string_views.h"
 #include "storage/encoding/row_selection.h"
+#include "storage/files/row_id_file.h"
 #include "storage/io/segment_source.h"
 #include "storage/table/cluster_order.h"
-#include "storage/table/row_id_file.h"
 
 namespace mpp {
 namespace {
@@ -147,10 +147,6 @@ void NumberedRows::add_column(ColumnNumber column_number, Vector column) {
   batch.columns.push_back(std::move(column));
 }
 
-ColumnSchema get_hidden_column(ColumnNumber column_number) {
-  return {.column_number = column_number, .type = {.id = TypeId::kInt64}};
-}
-
 SegmentDesign get_segment_design(const TableSchema& schema) {
   SegmentDesign design{.order_by = schema.order_by,
                        .distribution_columns = schema.distribution_columns};
@@ -160,13 +156,6 @@ SegmentDesign get_segment_design(const TableSchema& schema) {
 
 ColumnNumber get_cluster_column(const SegmentDesign& design) {
   return design.order_by.empty() ? kOriginColumn : design.order_by.front();
-}
-
-Vector make_row_id_vector(std::span<const RowId> row_ids) {
-  Vector vector = make_flat_vector(TypeId::kInt64, row_ids.size());
-  std::ranges::copy(row_ids, vector.get_values<RowId>());
-  vector.range = compute_range(vector);
-  return vector;
 }
 
 std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by) {

@@ -5,11 +5,12 @@
 #include <string>
 #include <vector>
 
+#include "storage/files/segment_files.h"
+#include "storage/hidden_columns.h"
 #include "storage/segment.h"
 #include "storage/table/compact_rows.h"
 #include "storage/table/records.h"
 #include "storage/table/row_id_runs.h"
-#include "storage/table/segment_files.h"
 
 namespace mpp {
 
@@ -42,11 +43,9 @@ struct NumberedRows {
   void add_column(ColumnNumber column_number, Vector column);
 };
 
-ColumnSchema get_hidden_column(ColumnNumber column_number);
 SegmentDesign get_segment_design(const TableSchema& schema);
 // Returns the first sort column, or else the origin, which stands for the order of insertion.
 ColumnNumber get_cluster_column(const SegmentDesign& design);
-Vector make_row_id_vector(std::span<const RowId> row_ids);
 
 // Sorts the rows by `order_by`, at most once. Those columns must be loaded. Returns the old index
 // of each row.

@@ -9,7 +9,7 @@
 #include "common/log.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
-#include "coordinator/cluster/shared/history_check.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
 
 namespace mpp {

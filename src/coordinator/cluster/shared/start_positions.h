@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "transaction/succession/election.h"
+#include "transaction/failover/election.h"
 
 namespace mpp {
 

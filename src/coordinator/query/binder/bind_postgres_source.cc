@@ -270,7 +270,7 @@ BoundSelect Binder::bind_postgres_source(size_t source_index, void* definition,
     columns = call_postgres([&] { return list_concat(columns, function_columns); });
   }
   BoundSelect select{.columns = std::vector<ColumnId>(list_length(columns), kUnboundColumn)};
-  ExternalScanOperator scan{static_cast<uint32_t>(source_index)};
+  PostgresScanOperator scan{static_cast<uint32_t>(source_index)};
   foreach_int(attribute_number, postgres_sources_[source_index].attribute_numbers) {
     const auto* column = list_nth_node(Var, columns, attribute_number - 1);
     const Alias* names = (attribute_number <= entry_width ? entry : function_entry)->eref;

@@ -102,7 +102,7 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
 
   visit_all_plans(plan_, [&](PlanNode& node) {
     has_table_scan |= get_operator<ScanOperator>(node) != nullptr;
-    const auto* scan = get_operator<ExternalScanOperator>(node);
+    const auto* scan = get_operator<PostgresScanOperator>(node);
     if (scan == nullptr) return;
     is_referenced[scan->source_index] = true;
     Bitmapset*& positions = used_positions[scan->source_index];
@@ -150,7 +150,7 @@ BoundQuery Binder::finish_query(BoundSelect select) {
       for (const ScanColumn& column : scan->columns) {
         table.columns.push_back(column.schema.column_number);
       }
-    } else if (auto* external = get_operator<ExternalScanOperator>(node)) {
+    } else if (auto* external = get_operator<PostgresScanOperator>(node)) {
       bound_.postgres_source_indexes.push_back(external->source_index);
       external->source_index = bound_.postgres_source_indexes.size() - 1;
     }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/query/postgres_tree.h"
+#include "coordinator/query/analysis/postgres_tree.h"
 #include "execution/plan.h"
 
 extern "C" {
@@ -75,7 +75,7 @@ struct BoundQuery {
   QueryPlan plan;
   // Indexed by ScanOperator::table_index.
   std::vector<BoundTable> tables;
-  // Indexed by ExternalScanOperator::source_index: the index of the PostgresSource.
+  // Indexed by PostgresScanOperator::source_index: the index of the PostgresSource.
   std::vector<size_t> postgres_source_indexes;
   // Indexed by ColumnId; empty for a computed column. Set only if names were requested.
   std::vector<std::string> column_names;

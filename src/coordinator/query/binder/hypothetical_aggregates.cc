@@ -1,6 +1,6 @@
 #include "coordinator/query/binder/hypothetical_aggregates.h"
 
-#include "coordinator/query/postgres_tree.h"
+#include "coordinator/query/analysis/postgres_tree.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"

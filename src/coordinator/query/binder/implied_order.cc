@@ -19,7 +19,7 @@ bool has_source_order(PlanNode& node, OrderLevel level) {
     return has_source_order(node.children[0], level);
   }
   return get_operator<ValuesOperator>(node) ||
-         (level >= OrderLevel::kSources && get_operator<ExternalScanOperator>(node));
+         (level >= OrderLevel::kSources && get_operator<PostgresScanOperator>(node));
 }
 
 std::vector<SortKey> number_values(QueryPlan& plan, ValuesOperator& values) {
@@ -116,7 +116,7 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
   }
   if (level >= OrderLevel::kSources) {
     if (auto* values = get_operator<ValuesOperator>(node)) return number_values(plan, *values);
-    if (get_operator<ExternalScanOperator>(node)) {
+    if (get_operator<PostgresScanOperator>(node)) {
       return {{add_ranking(plan, node, WindowFunctionKind::kRowNumber, {}, {}).column_id}};
     }
   }

@@ -168,7 +168,7 @@ bool has_implied_order(PlanNode& node) {
   bool result = false;
   visit_plan(node, [&](PlanNode& part) {
     result |= get_operator<SortOperator>(part) || get_operator<WindowOperator>(part) ||
-              get_operator<ValuesOperator>(part) || get_operator<ExternalScanOperator>(part) ||
+              get_operator<ValuesOperator>(part) || get_operator<PostgresScanOperator>(part) ||
               get_operator<SharedScanOperator>(part) || get_operator<UnnestOperator>(part);
   });
   return result;

@@ -70,7 +70,7 @@ bool is_operator_repeatable(const QueryPlan& plan, PlanNode& node) {
   if (const auto* sort = get_operator<SortOperator>(node)) return !sort->row_limit;
   // All scans of a PostgreSQL source or of a shared plan read one evaluation.
   return get_operator<ScanOperator>(node) || get_operator<ValuesOperator>(node) ||
-         get_operator<AppendOperator>(node) || get_operator<ExternalScanOperator>(node) ||
+         get_operator<AppendOperator>(node) || get_operator<PostgresScanOperator>(node) ||
          get_operator<SharedScanOperator>(node);
 }
 

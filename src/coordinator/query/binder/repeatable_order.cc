@@ -1,9 +1,9 @@
 #include "coordinator/query/binder/repeatable_order.h"
 
+#include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
-#include "coordinator/query/postgres_tree.h"
 
 namespace mpp {
 namespace {
@@ -80,7 +80,7 @@ RowOrder define_loop_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId
   if (get_operator<AppendOperator>(node)) return define_append_order(plan, node, columns);
   // The binder has made the order below a limit repeatable.
   if (get_operator<LimitOperator>(node)) return {get_output_order(node)};
-  if (get_operator<ValuesOperator>(node) || get_operator<ExternalScanOperator>(node)) {
+  if (get_operator<ValuesOperator>(node) || get_operator<PostgresScanOperator>(node)) {
     return {define_row_order(plan, node, OrderLevel::kSources), true};
   }
   visit_column_references(node.operation, [&](ColumnId id) { append_unique(columns, id); });

@@ -208,7 +208,7 @@ class PlanPrinter {
     }
     for (const auto& [detail_label, text] : description.details) print_text(detail_label, text);
     if (are_counters_printed_) print_counters(node, total);
-    if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
+    if (const auto* scan = std::get_if<PostgresScanOperator>(&node.operation)) {
       print_postgres_plan(scan_.get_postgres_query(scan->source_index));
     }
     // A shared plan is printed below the first of its scans.

@@ -280,7 +280,7 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                     .details = {{"Function", format_expression(unnest.call)}}};
           },
           [&](const ValuesOperator&) -> Description { return {"Values"}; },
-          [&](const ExternalScanOperator&) -> Description { return {"PostgreSQL Scan"}; },
+          [&](const PostgresScanOperator&) -> Description { return {"PostgreSQL Scan"}; },
           [&](const FilterOperator& filter) -> Description {
             return {.name = "Filter", .details = {{"Filter", format_conjunction(filter.filters)}}};
           },

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/interrupts.h"
+#include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
-#include "coordinator/query/planning/setting_changes.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/session_memory.h"

@@ -1,10 +1,10 @@
 #include "coordinator/query/planning/query_splitter.h"
 
+#include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/planning/scan_reduction.h"
-#include "coordinator/query/planning/setting_changes.h"
 
 extern "C" {
 #include "optimizer/clauses.h"

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <vector>
 
+#include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
-#include "coordinator/query/postgres_tree.h"
 #include "postgres/subtransaction.h"
 
 extern "C" {

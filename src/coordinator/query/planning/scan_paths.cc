@@ -3,12 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/scan_reduction.h"
-#include "coordinator/query/planning/setting_changes.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
 

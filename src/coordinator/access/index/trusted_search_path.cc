@@ -1,0 +1,122 @@
+#include "coordinator/access/index/trusted_search_path.h"
+
+#include <algorithm>
+#include <span>
+
+#include "coordinator/catalog/row_visibility.h"
+
+extern "C" {
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_namespace_d.h"
+#include "catalog/pg_operator.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/catcache.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+}
+
+// Except for the members of the class, this file is C-style code.
+namespace mpp {
+namespace {
+
+// Returns whether the current role controls the objects of `owner_oid`, who may not read the table.
+bool is_untrusted_owner(Oid owner_oid, Relation table) {
+  return is_member_of_role(GetUserId(), owner_oid) &&
+         !has_privs_of_role(owner_oid, table->rd_rel->relowner);
+}
+
+bool has_name_of_trusted_function(const FormData_pg_proc& function, Relation table) {
+  CatCList* list = SearchSysCacheList1(PROCNAMEARGSNSP, NameGetDatum(&function.proname));
+  const bool has_name =
+      std::ranges::any_of(std::span(list->members, list->n_members), [&](CatCTup* member) {
+        return !is_untrusted_owner(
+            reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->proowner, table);
+      });
+  ReleaseCatCacheList(list);
+  return has_name;
+}
+
+// Visits the rows of the objects that initdb did not create. The first column of each index is the
+// OID.
+template <typename Row>
+void visit_user_objects(Oid catalog_oid, Oid index_oid, auto visit) {
+  Relation catalog = table_open(catalog_oid, AccessShareLock);
+  ScanKeyData key;
+  ScanKeyInit(&key, 1, BTGreaterEqualStrategyNumber, F_OIDGE,
+              ObjectIdGetDatum(FirstNormalObjectId));
+  SysScanDesc scan = systable_beginscan(catalog, index_oid, true, nullptr, 1, &key);
+  while (HeapTuple tuple = systable_getnext(scan)) visit(*reinterpret_cast<Row*>(GETSTRUCT(tuple)));
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+}
+
+// No search_path keeps a type's name from being looked up in the temporary schema.
+void refuse_temporary_type(const FormData_pg_type& type, Relation table) {
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+          errmsg("cannot check the indexes of table \"%s\" while temporary type \"%s\" exists",
+                 RelationGetRelationName(table), NameStr(type.typname)),
+          errdetail("It has the name of another type, and the role may not read all rows."));
+}
+
+List* list_trusted_schemas(Relation table) {
+  List* schema_oids = fetch_search_path(true);
+  const auto remove_schema = [&](Oid oid) { schema_oids = list_delete_oid(schema_oids, oid); };
+  visit_user_objects<FormData_pg_proc>(ProcedureRelationId, ProcedureOidIndexId, [&](auto& row) {
+    if (is_untrusted_owner(row.proowner, table) && has_name_of_trusted_function(row, table))
+      remove_schema(row.pronamespace);
+  });
+  visit_user_objects<FormData_pg_operator>(OperatorRelationId, OperatorOidIndexId, [&](auto& row) {
+    if (is_untrusted_owner(row.oprowner, table)) remove_schema(row.oprnamespace);
+  });
+  // A domain's constraints and a cast's function receive the values that are converted to a type.
+  List* trusted_names = NIL;
+  List* untrusted_types = NIL;
+  visit_user_objects<FormData_pg_type>(TypeRelationId, TypeOidIndexId, [&](auto& row) {
+    if (IsTrueArrayType(&row)) return;
+    if (is_untrusted_owner(row.typowner, table)) {
+      untrusted_types = lappend(untrusted_types, memcpy(palloc(sizeof row), &row, sizeof row));
+    } else if (row.typrelid == InvalidOid) {
+      trusted_names = lappend(trusted_names, makeString(pstrdup(NameStr(row.typname))));
+    }
+  });
+  foreach_ptr(FormData_pg_type, type, untrusted_types) {
+    if (list_member(trusted_names, makeString(NameStr(type->typname))) ||
+        SearchSysCacheExists2(TYPENAMENSP, NameGetDatum(&type->typname), PG_CATALOG_NAMESPACE)) {
+      if (isTempNamespace(type->typnamespace)) refuse_temporary_type(*type, table);
+      remove_schema(type->typnamespace);
+    }
+  }
+  return schema_oids;
+}
+
+}  // namespace
+
+TrustedSearchPath::TrustedSearchPath(Relation table) {
+  call_postgres([&] {
+    if (can_read_all_rows(RelationGetRelid(table))) return;
+    StringInfo path = makeStringInfo();
+    foreach_oid(schema_oid, list_trusted_schemas(table)) {
+      if (isTempNamespace(schema_oid)) continue;
+      appendStringInfo(path, "%s, ", quote_identifier(get_namespace_name(schema_oid)));
+    }
+    // Unless it is listed, the temporary schema comes first.
+    appendStringInfoString(path, "pg_temp");
+    settings_level_ = NewGUCNestLevel();
+    set_config_option("search_path", path->data, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true,
+                      0, false);
+  });
+}
+
+TrustedSearchPath::~TrustedSearchPath() {
+  // After an error, the abort restores the setting.
+  if (settings_level_ > 0 && std::uncaught_exceptions() == 0) AtEOXact_GUC(false, settings_level_);
+}
+
+}  // namespace mpp

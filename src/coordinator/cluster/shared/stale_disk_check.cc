@@ -1,0 +1,87 @@
+#include "coordinator/cluster/shared/stale_disk_check.h"
+
+#include <sys/mman.h>
+
+#include <array>
+#include <atomic>
+
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "postgres/error_boundary.h"
+
+namespace mpp {
+namespace {
+
+struct HistoryCheck {
+  std::atomic<HistoryState> state = HistoryState::kUnconfirmed;
+  std::atomic<bool> is_half_of_nodes_allowed = false;
+  // Null-terminated, and constant once the state is kOutdated.
+  std::array<char, 320> rejection{};
+};
+
+HistoryCheck* check;
+
+std::string describe_unavailable_node() {
+  for (const NodeState state : {NodeState::kRefused, NodeState::kDown}) {
+    for (NodeIndex index = 0; index < get_node_count(); ++index) {
+      if (get_node_status(index).get_state() == state)
+        return fmt::format(", and {}", make_node_error(index).what());
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+// PostgreSQL's shared memory would be reset after a crash.
+void initialize_history_check() {
+  void* memory = mmap(nullptr, sizeof(HistoryCheck), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) ereport(FATAL, errmsg("could not map shared memory: %m"));
+  check = new (memory) HistoryCheck;
+}
+
+HistoryState get_history_state() { return check->state; }
+
+void confirm_history() {
+  HistoryState expected = HistoryState::kUnconfirmed;
+  check->state.compare_exchange_strong(expected, HistoryState::kConfirmed);
+}
+
+void revoke_history_confirmation() {
+  HistoryState expected = HistoryState::kConfirmed;
+  check->state.compare_exchange_strong(expected, HistoryState::kUnconfirmed);
+}
+
+void allow_half_of_nodes() { check->is_half_of_nodes_allowed = true; }
+
+bool is_half_of_nodes_allowed() { return check->is_half_of_nodes_allowed; }
+
+void reject_history(std::string_view reason) {
+  if (check->state == HistoryState::kOutdated) return;
+  reason.copy(check->rejection.data(), check->rejection.size() - 1);
+  check->state = HistoryState::kOutdated;
+}
+
+std::string_view get_history_rejection() { return check->rejection.data(); }
+
+void require_current_history() {
+  (void)wait_for_dispatcher([] { return check->state != HistoryState::kUnconfirmed; });
+  const HistoryState state = check->state;
+  if (state == HistoryState::kOutdated) {
+    throw Error(sqlstate::kConnectionFailure, std::string(get_history_rejection()), {},
+                "Start the coordinator with its current disk, or promote its standby.");
+  }
+  if (state == HistoryState::kUnconfirmed) {
+    throw Error(
+        sqlstate::kConnectionFailure,
+        fmt::format("most data nodes have not confirmed this coordinator's disk since its start{}",
+                    describe_unavailable_node()),
+        {},
+        "Start the nodes that mpp.nodes shows as down. If they are lost, run \"mppctl "
+        "start --force\".");
+  }
+}
+
+}  // namespace mpp

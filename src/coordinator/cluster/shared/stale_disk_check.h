@@ -1,0 +1,31 @@
+#pragma once
+
+// Whether this coordinator's disk is known to have every acknowledged commit. A server that has
+// started cannot tell that by itself, because its disk may be an old copy. README.md has the rules.
+
+#include <string_view>
+
+#include "transaction/failover/coordinator_failover.h"
+
+namespace mpp {
+
+// Called from _PG_init. The state lasts as long as the postmaster, because a restart after a
+// crashed process keeps the disk. kOutdated is final.
+void initialize_history_check();
+
+// These call no PostgreSQL function.
+HistoryState get_history_state();
+void confirm_history();
+// Undoes the confirmation of a new coordinator, which needed no data node.
+void revoke_history_confirmation();
+// Lets half of the data nodes confirm the disk, although only the other half may know a commit.
+void allow_half_of_nodes();
+bool is_half_of_nodes_allowed();
+// For the dispatcher's network thread.
+void reject_history(std::string_view reason);
+std::string_view get_history_rejection();
+
+// For sessions. Throws Error unless the disk is confirmed within mpp.peer_timeout.
+void require_current_history();
+
+}  // namespace mpp

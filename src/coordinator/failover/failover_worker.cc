@@ -1,0 +1,615 @@
+// The background worker that runs the succession state machine on a coordinator or a standby.
+
+#include "coordinator/failover/failover_worker.h"
+
+#include <absl/strings/str_replace.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "common/backup_and_standby.h"
+#include "common/fault_point.h"
+#include "common/log.h"
+#include "common/serialization.h"
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "coordinator/cluster/shared/standby.h"
+#include "coordinator/cluster/shared/start_positions.h"
+#include "coordinator/failover/client_redirection.h"
+#include "coordinator/failover/partner_link.h"
+#include "coordinator/failover/read_confirmation.h"
+#include "coordinator/failover/replayed_cluster.h"
+#include "coordinator/failover/result_gate.h"
+#include "coordinator/failover/shared_status.h"
+#include "coordinator/failover/standby_limits.h"
+#include "coordinator/failover/stream_gate.h"
+#include "coordinator/failover/voters.h"
+#include "coordinator/failover/wal_replication.h"
+#include "datanode/worker.h"
+#include "network/candidate_client.h"
+#include "postgres/settings.h"
+
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "access/transam.h"
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "access/xlogrecovery.h"
+#include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
+#include "replication/syncrep.h"
+#include "replication/walreceiver.h"
+#include "storage/ipc.h"
+#include "utils/fmgrprotos.h"
+#include "utils/guc.h"
+#include "utils/pidfile.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::chrono::milliseconds kTickInterval{50};
+constexpr std::chrono::milliseconds kVoteTimeout{1500};
+// The sessions of a smart shutdown have this multiple of mpp.peer_timeout to end.
+constexpr int kShutdownTimeoutFactor = 6;
+// The constant value of synchronous_standby_names. It is longer than any application_name, so only
+// the stream that the worker selects confirms commits.
+constexpr char kStandbyNames[] =
+    "\"the standby coordinator, whose stream the succession worker of pg_mpp selects\"";
+
+int detachment_delay_ms;
+int promotion_delay_ms;
+char* standby_address;
+// The value of synchronous_standby_names in the configuration files.
+std::string configured_standby_names;
+
+int convert_to_ticks(int milliseconds) {
+  return static_cast<int>((milliseconds + kTickInterval.count() - 1) / kTickInterval.count());
+}
+
+// A new replica has the file of the coordinator that it was copied from. A coordinator of format
+// version 1 has no file, and cannot detach its standby before that has an election record.
+CoordinatorState read_state(bool is_in_recovery) {
+  CoordinatorState state{.own_name = get_own_replica_name()};
+  if (const auto stored = read_coordinator_state(".");
+      stored && stored->own_name == state.own_name &&
+      (!is_in_recovery || stored->role >= CoordinatorRole::kStandby)) {
+    state = *stored;
+  } else if (is_in_recovery) {
+    state.role = CoordinatorRole::kStandby;
+  } else if (!configured_standby_names.empty()) {
+    state.standby_name = absl::StrReplaceAll(configured_standby_names, {{"\"", ""}});
+    state.role = CoordinatorRole::kPrimary;
+  }
+  return state;
+}
+
+CoordinatorState load_state() {
+  CoordinatorState state = read_state(RecoveryInProgress());
+  // A previous worker may have stopped between renaming the file and flushing the directory.
+  write_coordinator_state(".", state);
+  return state;
+}
+
+// A standby that is promoted without an election has no stream, and therefore cannot commit.
+bool must_commits_wait(CoordinatorRole role) {
+  return role != CoordinatorRole::kAlone && role != CoordinatorRole::kPromoting;
+}
+
+bool has_standby_signal() { return access(STANDBY_SIGNAL_FILE, F_OK) == 0; }
+
+// In a libpq connection string, a later parameter overrides an earlier one.
+std::string make_partner_connection_string(CoordinatorRole role) {
+  // With an error in a configuration file, the reload has no effect.
+  static std::string cleared_address;
+  if (*standby_address == '\0') {
+    cleared_address.clear();
+  } else if (cleared_address != standby_address &&
+             (role == CoordinatorRole::kStandby ||
+              std::string_view(PrimaryConnInfo).starts_with(fmt::format("{} ", standby_address)))) {
+    cleared_address = standby_address;
+    alter_system_setting(kStandbyAddressSetting, "");
+  }
+  if (cleared_address == standby_address) return PrimaryConnInfo;
+  return fmt::format("{} {}", PrimaryConnInfo, standby_address);
+}
+
+// The ids that the end of recovery skips, and the records that it writes, would hide lost commits.
+CommitProgress read_replayed_progress() {
+  const Gxid next_gxid = get_shared_state().replayed_next_gxid;
+  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
+  return {next_gxid != kInvalidGxid ? next_gxid : call_postgres([] {
+            return ReadNextFullTransactionId().value;
+          }),
+          replay_end != InvalidXLogRecPtr || RecoveryInProgress() ? replay_end
+                                                                  : GetFlushRecPtr(nullptr)};
+}
+
+CommitProgress read_start_progress() {
+  if (RecoveryInProgress()) return read_replayed_progress();
+  // The dispatcher writes the second of these files before it removes the first.
+  const auto first_start = read_start_positions(StartKind::kFirstWithoutEpoch);
+  return read_start_positions(StartKind::kFirstUnreplicated)
+      .value_or(first_start.value_or(read_replayed_progress()));
+}
+
+std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
+                                                const VoteRequest& request) {
+  MeshOptions options = load_mesh_options();
+  options.peer_timeout = kVoteTimeout;
+  options.data_nodes.clear();
+  for (const Voter& voter : voters) {
+    options.data_nodes.push_back({.host = voter.host, .port = voter.port});
+  }
+  return std::make_unique<CandidateClient>(std::move(options), serialize(request));
+}
+
+template <typename Reply>
+std::vector<std::optional<Reply>> list_replies(CandidateClient& client) {
+  std::vector<std::optional<Reply>> replies;
+  for (const std::optional<std::string>& reply : client.get_replies()) {
+    replies.push_back(reply ? std::optional(deserialize<Reply>(*reply)) : std::nullopt);
+  }
+  return replies;
+}
+
+bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
+
+// The state follows the process's name, which is in parentheses.
+bool is_postmaster_paused() {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", PostmasterPid)), line);
+  const std::string_view fields = std::string_view(line).substr(line.rfind(')') + 1);
+  return fields.starts_with(" T") || fields.starts_with(" t");
+}
+
+bool is_postmaster_stopping() {
+  std::ifstream file("postmaster.pid");
+  std::string line;
+  for (int line_count = 0; line_count < LOCK_FILE_LINE_PM_STATUS; ++line_count)
+    std::getline(file, line);
+  return line == PM_STATUS_STOPPING;
+}
+
+void request_promotion() {
+  call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
+}
+
+// After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
+// nor the worker until the coordinator has sent more WAL. If the coordinator is lost, the recovery
+// must therefore end first. That cannot be undone, so the WAL receiver collects the votes before,
+// and the worker later gets the same ones.
+void end_recovery_without_sessions() {
+  // A standby has no dispatcher, so this is the time since its shared memory was created.
+  const auto uptime = get_node_status(0).get_downtime();
+  if (HotStandbyActive() || promotion_delay_ms == 0 ||
+      uptime < std::chrono::milliseconds(promotion_delay_ms) * kStartupDelayFactor)
+    return;
+  const std::vector<ElectionRecord> records = read_state(true).records;
+  if (records.empty() || records.back().voters.size() < kMinAutomaticVoterCount) return;
+  const ElectionRecord& record = records.back();
+  const auto client =
+      start_requests(record.voters, {record.id, Candidate::kStandby, read_replayed_progress()});
+  for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
+    std::this_thread::sleep_for(kTickInterval);
+    if (count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) ==
+        ElectionResult::kWon)
+      return request_promotion();
+  }
+}
+
+// An old disk may not know the partner as its standby, and the nodes refuse its connections.
+bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStatus& own_status) {
+  return partner && partner->state.role != CoordinatorRole::kStandby &&
+         partner->history_state == HistoryState::kConfirmed &&
+         own_status.history_state != HistoryState::kConfirmed &&
+         partner->timeline > own_status.timeline;
+}
+
+// An election does not confirm a disk by itself: its voters may be older than the nodes that know a
+// commit, and a standby's positions may come from the WAL of an old disk.
+void note_role_change(const CoordinatorState& previous_state, OperatorCommand command) {
+  const bool had_partner = previous_state.role == CoordinatorRole::kStandby ||
+                           previous_state.role == CoordinatorRole::kPrimary;
+  if (had_partner && command == OperatorCommand::kForceAlone) confirm_history();
+}
+
+// Asks the data nodes whether they know a commit that this standby has not replayed.
+struct ReplayCheck {
+  ReplayedCluster cluster;
+  std::unique_ptr<CandidateClient> client;
+
+  [[nodiscard]] bool has_objection(ReplayedCluster::Replies replies) const {
+    return std::ranges::any_of(replies,
+                               [&](const auto& reply) { return cluster.is_objection(reply); });
+  }
+};
+
+// Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.
+std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {
+  const CommitProgress progress = read_replayed_progress();
+  std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+  if (!cluster || read_replayed_progress() != progress) return std::nullopt;
+  auto client = start_requests(cluster->get_nodes(), {.disk_progress = disk_progress});
+  return ReplayCheck{std::move(*cluster), std::move(client)};
+}
+
+// A voter may have lost its vote for the coordinator with its disk, or have been restored from a
+// backup. An attached standby has flushed every commit and epoch that a node knows.
+void correct_repeated_votes(const ElectionRecord& record,
+                            std::optional<CommitProgress> disk_progress,
+                            std::span<std::optional<VoteReply>> votes) {
+  const XLogRecPtr wal_end = disk_progress ? disk_progress->wal_position
+                                           : std::max(GetWalRcvFlushRecPtr(nullptr, nullptr),
+                                                      GetXLogReplayRecPtr(nullptr));
+  for (size_t index = 0; index < votes.size(); ++index) {
+    std::optional<VoteReply>& vote = votes[index];
+    if (!vote || vote->candidate != Candidate::kStandby) continue;
+    if (vote->commit_position > wal_end) {
+      vote->candidate = Candidate::kCoordinator;
+    } else if (vote->incarnation != record.voters[index].incarnation) {
+      const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+      if (cluster && !cluster->has_epoch(vote->epoch_id)) vote.reset();
+    }
+  }
+}
+
+class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
+ public:
+  // Returns false if the server is being stopped.
+  bool run_tick() {
+    CoordinatorFailoverObservation observation = link_.take_observation();
+    observation.is_in_recovery = RecoveryInProgress();
+    observation.command = get_submitted_command();
+    observation.is_partner_isolated = probe_lost_majority(observation);
+    observation.has_followed_old_disk =
+        observation.partner && observation.partner->history_state == HistoryState::kOutdated &&
+        observation.partner->stream_token == get_stream_token();
+    if (!observation.is_in_recovery) {
+      if (!check_standby_stream(observation.partner)) {
+        write_log("this coordinator's disk is an old copy: its standby has replayed other WAL");
+        stop_superseded_coordinator();
+        return false;
+      }
+      observation.is_replication_stalled = monitor_.is_replication_stalled();
+      // A standby that an old disk has attached would prove nothing about that disk.
+      observation.is_replica_current = monitor_.is_replica_current() && is_history_confirmed();
+      observation.voters = list_voters();
+    }
+    const uint64_t wal_position =
+        observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
+    update_disk_progress(observation, wal_position);
+    observation.is_disk_confirmed = is_history_confirmed();
+    confirm_reads_with_nodes(observation.is_in_recovery);
+    previous_elections_ = std::exchange(elections_, {});
+    // PostgreSQL would exit at the promotion of a blocked standby.
+    const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
+    const bool may_promote =
+        !is_blocked && !(observation.is_in_recovery && is_postmaster_stopping());
+    const CoordinatorFailoverDelays delays{convert_to_ticks(detachment_delay_ms),
+                                           may_promote ? convert_to_ticks(promotion_delay_ms) : 0};
+    const CoordinatorState previous_state = failover_.get_status().state;
+    failover_.run_tick(observation, delays);
+    if (const auto& partner = observation.partner) {
+      const std::vector<ElectionRecord>& records = partner->state.records;
+      partner_election_id_ = records.empty() || partner->is_replay_blocked ? 0 : records.back().id;
+    }
+    PartnerStatus status = failover_.get_status();
+    const CoordinatorRole role = status.state.role;
+    if (role != previous_state.role) note_role_change(previous_state, observation.command);
+    status.wal_position = wal_position;
+    if (role == CoordinatorRole::kPrimary)
+      status.lost_majority = list_lost_majority(check_dispatcher_stall());
+    status.history_state = get_history_state();
+    status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
+    status.stream_token = role == CoordinatorRole::kStandby ? get_stream_token() : streaming_token_;
+    status.is_replay_blocked = is_blocked;
+    // After pg_promote(), a standby without an election record can never commit.
+    const bool may_be_superseded = failover_.may_be_superseded(delays) ||
+                                   status.history_state == HistoryState::kOutdated ||
+                                   (role == CoordinatorRole::kStandby &&
+                                    !observation.is_in_recovery && status.state.records.empty());
+    // From here on, a standby that has won confirms no more reads.
+    publish_status(
+        {status, failover_.has_lost_election(), partner_election_id_, may_be_superseded});
+    if (!std::exchange(may_be_superseded_, may_be_superseded) && may_be_superseded) {
+      write_log("terminating the clients' sessions, because the partner may be the coordinator");
+      terminate_client_sessions();
+    }
+    apply_state(status.state, observation.is_in_recovery);
+    if (failover_.is_superseded()) {
+      stop_superseded_coordinator();
+      return false;
+    }
+    // Clients look for the server that is not in recovery, so the loser must not accept them.
+    if ((failover_.has_lost_election() || is_successor(observation.partner, status)) &&
+        !observation.is_in_recovery && observation.command == OperatorCommand::kNone) {
+      write_log("stopping this coordinator, because the data nodes have elected its partner");
+      kill(PostmasterPid, SIGQUIT);
+      return false;
+    }
+    return true;
+  }
+
+ private:
+  // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
+  // None counts while the postmaster is paused, because no new client can reach the dispatcher.
+  // Neither can one during a smart shutdown, which an idle session prolongs without a limit.
+  bool check_dispatcher_stall() {
+    const uint64_t heartbeat = get_shared_state().dispatcher_heartbeat;
+    if (std::exchange(dispatcher_heartbeat_, heartbeat) != heartbeat && !is_postmaster_paused())
+      dispatcher_silence_ = {};
+    dispatcher_silence_ += kTickInterval;
+    if (is_postmaster_stopping()) shutdown_duration_ += kTickInterval;
+    return dispatcher_silence_ > get_peer_timeout() ||
+           shutdown_duration_ > kShutdownTimeoutFactor * get_peer_timeout();
+  }
+
+  // Returns whether most nodes that the partner last reported as lost have answered this server. A
+  // restarted partner needs more nodes than a standby whose disk is confirmed, so it suffices then
+  // that enough voters for an election have answered.
+  bool probe_lost_majority(const CoordinatorFailoverObservation& observation) {
+    const std::optional<PartnerStatus>& partner = observation.partner;
+    if (!observation.is_in_recovery) {
+      probe_.reset();
+    } else if (partner) {
+      const std::vector<ElectionRecord> records = failover_.get_status().state.records;
+      is_probing_voters_ = partner->history_state == HistoryState::kUnconfirmed &&
+                           !partner->lost_majority.empty() && is_history_confirmed() &&
+                           !records.empty();
+      const std::vector<Voter>& nodes =
+          is_probing_voters_ ? records.back().voters : partner->lost_majority;
+      if (std::exchange(probed_nodes_, nodes) != nodes)
+        probe_ = nodes.empty() ? nullptr : start_requests(nodes, {});
+    }
+    if (!probe_) return false;
+    const std::vector<std::optional<std::string>> replies = probe_->get_replies();
+    const size_t silent_count = std::ranges::count(replies, std::optional<std::string>());
+    const bool is_tie_won = is_probing_voters_ && replies.front().has_value();
+    return 2 * silent_count < replies.size() + (is_tie_won ? 1 : 0);
+  }
+
+  // While its coordinator is silent, a standby is current if most nodes with replicas know no later
+  // commit. A majority of the voters need not include any node that stores commits.
+  void confirm_reads_with_nodes(bool is_in_recovery) {
+    const std::vector<ElectionRecord> records = failover_.get_status().state.records;
+    if (!is_in_recovery || records.empty() || !is_commit_position_requested()) {
+      read_check_.reset();
+    } else if (read_check_) {
+      const auto replies = list_replies<DiskCheckReply>(*read_check_->client);
+      if (read_check_->has_objection(replies)) {
+        read_check_.reset();
+      } else if (read_check_->cluster.is_read_confirmed(replies, records.back())) {
+        report_no_later_commit(read_round_number_);
+        read_check_.reset();
+      }
+    } else if (!is_commit_position_recent()) {
+      read_round_number_ = begin_confirmation_round({});
+      read_check_ = start_replay_check(read_replayed_progress());
+    }
+  }
+
+  // A promotion cannot be undone, and a majority of the voters need not include any node that
+  // stores commits. Returns whether the nodes that do have accepted this standby's unconfirmed
+  // disk.
+  bool poll_disk_acceptance(CommitProgress disk_progress) {
+    if (!promotion_check_) promotion_check_ = start_replay_check(disk_progress);
+    if (!promotion_check_) return false;
+    const auto replies = list_replies<DiskCheckReply>(*promotion_check_->client);
+    const bool is_accepted = promotion_check_->cluster.is_disk_accepted(replies);
+    if (is_accepted || ++promotion_check_tick_count_ * kTickInterval > 2 * kVoteTimeout) {
+      promotion_check_.reset();
+      promotion_check_tick_count_ = 0;
+    }
+    return is_accepted;
+  }
+
+  // Returns whether a voter has reported a commit that this server's disk lacks.
+  bool is_disk_rejected(const CoordinatorState& state) {
+    if (!disk_check_) {
+      disk_check_ =
+          start_requests(state.records.empty() ? list_voters() : state.records.back().voters,
+                         {.disk_progress = disk_progress_});
+    }
+    return std::ranges::any_of(list_replies<DiskCheckReply>(*disk_check_), [](const auto& reply) {
+      return reply && reply->is_requester_outdated;
+    });
+  }
+
+  // Returns false if this coordinator's disk is an old copy, and its standby has other WAL.
+  bool check_standby_stream(const std::optional<PartnerStatus>& partner) {
+    const CoordinatorState state = failover_.get_status().state;
+    if (partner && partner->state.role == CoordinatorRole::kStandby) {
+      standby_token_ = partner->state.own_name == state.standby_name ? partner->stream_token : 0;
+      if (standby_token_ != 0) terminate_other_streams(standby_token_);
+    }
+    const bool is_attached = state.role == CoordinatorRole::kPrimary;
+    // The standby may be the one that has followed an old disk, so the data nodes decide.
+    if (!is_attached || !has_standby_diverged(standby_token_) || is_history_confirmed()) {
+      disk_check_.reset();
+    } else if (is_disk_rejected(state)) {
+      return false;
+    }
+    const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
+    streaming_token_ = standby_position ? standby_token_ : 0;
+    has_compared_wal_ |= standby_position.has_value();
+    monitor_.take_sample(standby_position.value_or(0));
+    return true;
+  }
+
+  void update_disk_progress(const CoordinatorFailoverObservation& observation,
+                            uint64_t wal_position) {
+    const std::optional<PartnerStatus>& partner = observation.partner;
+    std::optional<CommitProgress> progress = disk_progress_;
+    if (observation.is_in_recovery) {
+      if (partner && partner->history_state == HistoryState::kConfirmed &&
+          partner->state.standby_name == failover_.get_status().state.own_name &&
+          !first_partner_position_) {
+        first_partner_position_ = partner->wal_position;
+      }
+      progress = read_replayed_progress();
+      if (first_partner_position_ && wal_position >= *first_partner_position_) {
+        progress.reset();
+        confirm_history();
+      }
+    } else if (get_shared_state().durable_gxid != kInvalidGxid) {
+      // The nodes learn positions of this run only after the standby has confirmed an id.
+      progress.reset();
+    }
+    if (std::exchange(disk_progress_, progress) == progress) return;
+    elections_.clear();
+    promotion_check_.reset();
+    is_disk_accepted_ = false;
+  }
+
+  void apply_state(const CoordinatorState& state, bool is_in_recovery) {
+    constexpr const char* kRoleDescriptions[] = {
+        "commits without a standby", "is attaching its standby", "has an attached standby",
+        "is a standby", "is being promoted"};
+    if (std::exchange(logged_role_, state.role) != state.role) {
+      write_log(
+          fmt::format("this coordinator {}", kRoleDescriptions[static_cast<int>(state.role)]));
+    }
+    // A standby confirms no read before its WAL has been compared with this server's.
+    link_.set_partner(make_partner_connection_string(state.role),
+                      has_compared_wal_ ? state.standby_name : "", state.own_name);
+    set_standby_requirement(must_commits_wait(state.role));
+    if (state.role != CoordinatorRole::kPromoting) return;
+    std::filesystem::remove(kAttachedFileName);
+    if (!is_in_recovery) return;
+    terminate_conflicting_sessions();
+    // PostgreSQL first replays all the WAL that it has received.
+    if (!std::exchange(has_requested_promotion_, true)) {
+      get_control_state().is_newly_promoted = true;
+      request_promotion();
+    }
+    // Otherwise the startup process sleeps for wal_retrieve_retry_interval before it notices.
+    call_postgres(WakeupRecovery);
+  }
+
+  void store_state(const CoordinatorState& state) override {
+    write_coordinator_state(".", state);
+    hit_fault_point("succession_after_store");
+  }
+
+  uint64_t generate_election_id() override { return generate_random_id(); }
+
+  std::vector<std::optional<VoteReply>> collect_votes(const ElectionRecord& record,
+                                                      Candidate candidate) override {
+    elections_.insert(previous_elections_.extract(record.id));
+    std::unique_ptr<CandidateClient>& client = elections_[record.id];
+    // After pg_promote(), a standby is no longer in recovery.
+    const bool is_standby = failover_.get_status().state.role == CoordinatorRole::kStandby;
+    std::optional<CommitProgress> progress = disk_progress_;
+    if (is_standby && disk_progress_ && !is_disk_accepted_) {
+      is_disk_accepted_ = poll_disk_acceptance(*disk_progress_);
+      if (is_disk_accepted_) {
+        client.reset();
+      } else {
+        // An empty disk gets no vote, but learns those for the coordinator.
+        progress = CommitProgress{};
+      }
+    }
+    if (!client) client = start_requests(record.voters, {record.id, candidate, progress});
+    auto votes = list_replies<VoteReply>(*client);
+    if (is_standby) correct_repeated_votes(record, disk_progress_, votes);
+    return votes;
+  }
+
+  bool has_standby_all_commits() override {
+    return is_history_confirmed() && monitor_.has_standby_all_commits();
+  }
+
+  CoordinatorFailover failover_{*this, load_state()};
+  ReplicationMonitor monitor_;
+  PartnerLink link_;
+  // By election id. The requests of an election end once a tick has not counted its votes.
+  std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
+  std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
+  std::vector<Voter> probed_nodes_;
+  bool is_probing_voters_ = false;
+  std::unique_ptr<CandidateClient> probe_;
+  std::unique_ptr<CandidateClient> disk_check_;
+  std::optional<ReplayCheck> read_check_;
+  uint64_t read_round_number_ = 0;
+  std::optional<ReplayCheck> promotion_check_;
+  int promotion_check_tick_count_ = 0;
+  bool is_disk_accepted_ = false;
+  std::optional<CommitProgress> disk_progress_ = read_start_progress();
+  std::optional<uint64_t> first_partner_position_;
+  // The token that this coordinator's standby last reported, or 0.
+  uint64_t standby_token_ = 0;
+  // The same while that standby streams.
+  uint64_t streaming_token_ = 0;
+  bool has_compared_wal_ = false;
+  uint64_t dispatcher_heartbeat_ = 0;
+  std::chrono::milliseconds dispatcher_silence_{};
+  std::chrono::milliseconds shutdown_duration_{};
+  uint64_t partner_election_id_ = 0;
+  std::optional<CoordinatorRole> logged_role_;
+  bool has_requested_promotion_ = false;
+  bool may_be_superseded_ = false;
+};
+
+void check_no_standby_is_required() {
+  const std::optional<CoordinatorState> state = read_coordinator_state(".");
+  if (!state || state->role != CoordinatorRole::kPrimary) return;
+  throw_error(sqlstate::kInvalidParameterValue,
+              "primary_conninfo is empty, but standby \"{}\" is attached and could be promoted",
+              state->standby_name);
+}
+
+void run_worker() {
+  // The threads must end before the process detaches the shared memory.
+  static CoordinatorFailoverWorker* worker;
+  before_shmem_exit([](int, Datum) { delete worker; }, 0);
+  if (!RecoveryInProgress()) set_recovered_position(GetFlushRecPtr(nullptr));
+  worker = new CoordinatorFailoverWorker;
+  while (!ShutdownRequestPending && worker->run_tick()) wait_for_event(kTickInterval);
+}
+
+}  // namespace
+
+void initialize_coordinator_failover() {
+  DefineCustomIntVariable("mpp.detachment_delay",
+                          "Silence of the standby after which the coordinator detaches it.",
+                          "0 disables automatic detachment.", &detachment_delay_ms, 2000, 0,
+                          INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.promotion_delay",
+                          "Silence of the coordinator after which the standby replaces it.",
+                          "0 disables automatic promotion.", &promotion_delay_ms, 11000, 0, INT_MAX,
+                          PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable(kStandbyAddressSetting, "Address of a standby on a new machine.",
+                             nullptr, &standby_address, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr,
+                             nullptr, nullptr);
+  install_result_gate();
+  // mppctl sets this on both servers of the pair, whatever their current roles.
+  if (*PrimaryConnInfo == '\0') return call_cpp(check_no_standby_is_required);
+  configured_standby_names = SyncRepStandbyNames;
+  SetConfigOption("synchronous_standby_names", kStandbyNames, PGC_POSTMASTER, PGC_S_OVERRIDE);
+  add_shared_memory(
+      "mpp standby requirement", [] { return size_t{1}; },
+      [](void* /*memory*/) {
+        initialize_standby_requirement(must_commits_wait(read_state(has_standby_signal()).role));
+      });
+  if (has_standby_signal()) raise_standby_limits();
+  initialize_read_confirmation();
+  initialize_shared_status();
+  initialize_stream_gate(end_recovery_without_sessions);
+  register_worker("pg_mpp succession", "mpp_run_succession_worker", true);
+}
+
+}  // namespace mpp
+
+extern "C" PGDLLEXPORT void mpp_run_succession_worker(Datum /*argument*/) {
+  pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
+  mpp::connect_worker(nullptr);
+  mpp::call_cpp(mpp::run_worker);
+  // PostgreSQL does not restart a worker that exits with 0.
+  proc_exit(1);
+}

@@ -1,0 +1,70 @@
+#include "coordinator/failover/replayed_cluster.h"
+
+#include <algorithm>
+
+#include "coordinator/cluster/dispatcher/layout_file.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+}
+
+namespace mpp {
+namespace {
+
+bool have_all_answered(const std::set<NodeIndex>& nodes, ReplayedCluster::Replies replies) {
+  return std::ranges::all_of(nodes, [&](NodeIndex index) { return replies[index].has_value(); });
+}
+
+}  // namespace
+
+std::optional<ReplayedCluster> ReplayedCluster::read_state() {
+  std::optional<ReplayedCluster> cluster;
+  call_postgres(StartTransactionCommand);
+  if (const std::optional<ClusterLayout> layout = read_replayed_layout()) {
+    cluster.emplace();
+    for (const ClusterNode& node : layout->nodes) cluster->nodes_.push_back({node.host, node.port});
+    cluster->node_sets_ = {read_quorum_nodes(*layout), list_nodes_with_replicas(layout->map)};
+    cluster->history_ = read_replayed_history();
+  }
+  call_postgres(CommitTransactionCommand);
+  return cluster;
+}
+
+bool ReplayedCluster::is_objection(const std::optional<DiskCheckReply>& reply) const {
+  return reply && (reply->is_requester_outdated ||
+                   (reply->cluster_id == history_.cluster_id && !has_epoch(reply->epoch_id)));
+}
+
+bool ReplayedCluster::has_current_disk(Replies replies, NodeIndex node_index) const {
+  const std::optional<DiskCheckReply>& reply = replies[node_index];
+  return reply && reply->cluster_id == history_.cluster_id && reply->node_index == node_index &&
+         reply->vote_number >= history_.vote_numbers[node_index];
+}
+
+bool ReplayedCluster::is_disk_accepted(Replies replies) const {
+  return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
+    const auto is_accepted = [&](NodeIndex index) { return has_current_disk(replies, index); };
+    return std::ranges::none_of(nodes,
+                                [&](NodeIndex index) { return is_objection(replies[index]); }) &&
+           (2 * std::ranges::count_if(nodes, is_accepted) > std::ssize(nodes) ||
+            have_all_answered(nodes, replies));
+  });
+}
+
+// A node that has restarted since `record` may have a disk that lacks a commit, but is newer than
+// the replayed vote numbers. As in an election, it counts only if all nodes answer.
+bool ReplayedCluster::is_read_confirmed(Replies replies, const ElectionRecord& record) const {
+  return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
+    const auto is_accepted = [&](NodeIndex index) {
+      const std::optional<DiskCheckReply>& reply = replies[index];
+      return reply && !is_objection(reply) && has_current_disk(replies, index) &&
+             (have_all_answered(nodes, replies) ||
+              std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
+    };
+    return 2 * std::ranges::count_if(nodes, is_accepted) > std::ssize(nodes);
+  });
+}
+
+}  // namespace mpp

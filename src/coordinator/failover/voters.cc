@@ -1,0 +1,42 @@
+#include "coordinator/failover/voters.h"
+
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "transaction/failover/coordinator_failover.h"
+
+namespace mpp {
+
+std::vector<Voter> list_voters() {
+  std::vector<Voter> all_voters;
+  std::vector<Voter> available_voters;
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].is_drained) continue;
+    const NodeStatus& status = get_node_status(index);
+    all_voters.push_back({nodes[index].host, nodes[index].port, status.incarnation});
+    if (status.get_state() == NodeState::kUp) available_voters.push_back(all_voters.back());
+  }
+  return available_voters.size() >= kMinAutomaticVoterCount ? available_voters : all_voters;
+}
+
+std::vector<Voter> list_lost_majority(bool is_dispatcher_stalled) {
+  std::vector<Voter> lost_nodes;
+  size_t active_count = 0;
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].is_drained) continue;
+    ++active_count;
+    if (is_dispatcher_stalled || get_node_status(index).get_state() == NodeState::kDown)
+      lost_nodes.push_back({nodes[index].host, nodes[index].port});
+  }
+  // Half of the nodes suffice for commits, but not to confirm a disk.
+  const bool is_half_too_few = get_history_state() == HistoryState::kUnconfirmed;
+  // A dispatcher that stops, as in a shutdown, marks all nodes as down afterwards.
+  if (2 * lost_nodes.size() + (is_half_too_few ? 1 : 0) <= active_count ||
+      get_shared_state().dispatcher_process_number < 0)
+    return {};
+  return lost_nodes;
+}
+
+}  // namespace mpp
