@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones are the README's
-[known issues](../../README.md#known-issues).
+[known issues](../../docs/known-issues.md).
 
 - [A query in the message of a cursor skipped admission](admission_cursor.md)
 - [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)

@@ -11,12 +11,16 @@ configure_file(pg_mpp.control.in ${extension_directory}/pg_mpp.control @ONLY)
 concatenate_files(${script} ${fragments})
 
 # PostgreSQL chains the update scripts.
-set(update_scripts ${extension_directory}/pg_mpp--0.1.0--0.2.0.sql
-                   ${extension_directory}/pg_mpp--0.2.0--${PROJECT_VERSION}.sql)
-list(GET update_scripts 0 first_update)
-list(GET update_scripts 1 last_update)
-concatenate_files(${first_update} update_from_0.1.0.sql)
-concatenate_files(${last_update} update_from_0.2.0.sql 99_privileges.sql)
+macro(add_update_script from to)
+  set(update_script ${extension_directory}/pg_mpp--${from}--${to}.sql)
+  concatenate_files(${update_script} update_from_${from}.sql ${ARGN})
+  list(APPEND update_scripts ${update_script})
+endmacro()
+add_update_script(0.1.0 0.2.0)
+add_update_script(0.2.0 0.2.1 99_privileges.sql)
+# The files numbered 40 to 49 create only objects that 0.2.1 lacks.
+file(GLOB new_fragments CONFIGURE_DEPENDS 4[0-9]_*.sql)
+add_update_script(0.2.1 ${PROJECT_VERSION} ${new_fragments} 99_privileges.sql)
 add_custom_target(extension_script ALL DEPENDS ${script} ${update_scripts})
 
 install(TARGETS pg_mpp DESTINATION ${PG_PKGLIBDIR})

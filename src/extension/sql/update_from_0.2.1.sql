@@ -1,0 +1,1 @@
+-- Changes the objects of 0.2.1. CMakeLists.txt appends the files that create the new ones.
