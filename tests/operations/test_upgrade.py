@@ -1,6 +1,7 @@
 """Clusters and backups of releases 0.1.0 and 0.2.0 open whole.
 
-The tests marked `previous_release` run their mppctl, which `make upgrade-test` builds.
+The tests marked `previous_release` run $MPP_RELEASES_DIRECTORY/VERSION/build/bin/mppctl, which
+`make upgrade-test` builds.
 """
 
 import os
@@ -52,8 +53,7 @@ def make_server(cluster, name):
 
 
 def get_previous_bin_directory(release="0.1.0"):
-    variables = {"0.1.0": "MPP_PREVIOUS_BIN_DIRECTORY", "0.2.0": "MPP_FORMAT_2_BIN_DIRECTORY"}
-    return Path(os.environ[variables[release]])
+    return Path(os.environ["MPP_RELEASES_DIRECTORY"]) / release / "build/bin"
 
 
 def run_previous_mppctl(cluster, *arguments, release="0.1.0"):
