@@ -10,17 +10,16 @@ PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 16
 VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
 PACKAGE := pg_mpp-$(VERSION)
 CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')
-# Only the sanitized build has a compile command for the excluded file.
-TIDY_FILES = $(filter-out tools/sanitized_servers.cc,$(filter %.cc,$(CPP_FILES)))
 CONFIGURE = cmake -S . -B $(@D) -G Ninja -DCMAKE_BUILD_TYPE=Release \
   -DCMAKE_PREFIX_PATH=$(ENVIRONMENT) -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT)/bin/ccache \
   -DCMAKE_CXX_COMPILER=$$(echo $(ENVIRONMENT)/bin/*-conda-linux-gnu-g++)
-PYTEST = pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20
+PYTEST = pytest -n $(PYTEST_JOBS) --dist loadgroup --no-loadscope-reorder --durations 20 \
+  --junitxml=build/logs/$@.xml
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
 .PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
   sanitize-thread sanitized-build sanitize-integration previous-releases upgrade-test lint format \
-  demo package clean
+  check test-durations demo package clean
 .NOTPARALLEL:
 
 build: configure
@@ -37,8 +36,17 @@ build/build.ninja: | environment
 environment:
 	@test -L .env || cmp -s environment.yml .env/environment.yml || tools/install_environment.sh
 
+# A file system in memory with 10 GB free, for the tests that also run on a disk.
+MEMORY_DIRECTORY ?= /dev/shm
 test: build
-	@python tools/run_checks.py
+	@python tools/run_checks.py $(MEMORY_DIRECTORY)
+
+check: build lint
+	$(PYTEST) tests/$(or $(AREA),$(error set AREA to a directory of tests/)) $(PYTEST_ARGUMENTS)
+
+test-durations: | environment
+	python tests/harness/scheduling.py \
+	  $(patsubst %,build/logs/%.xml,integration-test sanitize-integration upgrade-test)
 
 unit-test: build
 	$(CTEST) build
@@ -47,9 +55,11 @@ integration-test: build
 	$(PYTEST) $(PYTEST_ARGUMENTS)
 
 # The earlier releases, from this repository's history.
+RELEASES = 0.1.0 0.2.0 0.2.1
 build-0.1.0/Makefile: COMMIT = 7d6d4fd
 build-0.2.0/Makefile: COMMIT = fda57e7
-build-0.1.0/Makefile build-0.2.0/Makefile: | environment
+build-0.2.1/Makefile: COMMIT = 48b7921
+$(RELEASES:%=build-%/Makefile): | environment
 	rm -rf $(@D) $(@D).tmp
 	mkdir $(@D).tmp
 	git archive --output=$(@D).tmp/source.tar $(COMMIT)
@@ -57,17 +67,18 @@ build-0.1.0/Makefile build-0.2.0/Makefile: | environment
 	ln -s $(ENVIRONMENT) $(@D).tmp/.env
 	mv $(@D).tmp $(@D)
 
+# With this checkout's CCACHE_BASEDIR, the cached objects do not depend on the path of .env.
 build-%/build/bin/mppctl: build-%/Makefile
-	$(MAKE) -C build-$* build TARGETS="pg_mpp extension_script"
-	$(MAKE) -C build-$* build TARGETS=mppctl
+	$(MAKE) -C build-$* build CCACHE_BASEDIR=$(CURDIR) TARGETS="pg_mpp extension_script"
+	mkdir -p build-releases
+	ln -sfn ../build-$* build-releases/$*
+	$(MAKE) -C build-$* build CCACHE_BASEDIR=$(CURDIR) TARGETS=mppctl
 
-MPP_PREVIOUS_BIN_DIRECTORY ?= build-0.1.0/build/bin
-MPP_FORMAT_2_BIN_DIRECTORY ?= build-0.2.0/build/bin
-previous-releases: $(MPP_PREVIOUS_BIN_DIRECTORY)/mppctl $(MPP_FORMAT_2_BIN_DIRECTORY)/mppctl
+previous-releases: $(RELEASES:%=build-%/build/bin/mppctl)
 
+upgrade-test: PYTEST_JOBS = $(shell echo $$(( $(CORE_COUNT) < 16 ? 2 : 6 )))
 upgrade-test: build previous-releases
-	MPP_PREVIOUS_BIN_DIRECTORY=$(abspath $(MPP_PREVIOUS_BIN_DIRECTORY)) \
-	MPP_FORMAT_2_BIN_DIRECTORY=$(abspath $(MPP_FORMAT_2_BIN_DIRECTORY)) $(PYTEST) -m previous_release
+	MPP_RELEASES_DIRECTORY=$(CURDIR)/build-releases $(PYTEST) -m previous_release $(PYTEST_ARGUMENTS)
 
 build-asan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
@@ -95,8 +106,7 @@ lint: configure
 	ruff format --check
 	ruff check
 	mypy
-	@echo clang-tidy; printf '%s\n' $(TIDY_FILES) | \
-	  xargs -P $(CORE_COUNT) -n 1 clang-tidy -p build --quiet
+	python tools/run_clang_tidy.py
 
 format: | environment
 	@clang-format -i $(CPP_FILES)

@@ -15,6 +15,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle  # noqa: E402
+from harness.scheduling import schedule_longest_first  # noqa: E402
 
 CRASH_PATTERN = re.compile(r"terminated by signal (?!9\b)\d+.*|PANIC: .*")
 LOG_TAIL_LENGTH = 3000
@@ -45,6 +46,13 @@ def destroy_cluster(cluster):
         for line in CRASH_PATTERN.findall(node.read_log())
     ]
     assert not crashes
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    # pytest-xdist sets this option in its workers, and reads the groups in its own hook.
+    if config.getoption("loadgroup", False):
+        schedule_longest_first(items)
 
 
 @pytest.hookimpl(wrapper=True)

@@ -1,6 +1,7 @@
 """Runs the stages of `make test`, each with a timeout, and prints their summaries last.
 
 All stages run even if one fails. Their complete output is in build/logs/STAGE.log.
+The argument is a directory in memory, for the clusters of MEMORY_STAGE.
 """
 
 import os
@@ -9,9 +10,11 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,6 +25,8 @@ SERVER_STAGES = ["unit-test", "integration-test", "sanitize-integration", "upgra
 SANITIZED_BUILD_STAGE = "sanitized-build"
 # Builds the releases that upgrade-test starts from.
 RELEASE_BUILD_STAGE = "previous-releases"
+# Each of its tests also runs in integration-test, on a disk.
+MEMORY_STAGE = "sanitize-integration"
 MIN_CONCURRENT_CORE_COUNT = 8
 # Each sanitizer and each earlier release needs a build of its own. On two cores, one could exceed
 # CI's time limit.
@@ -29,6 +34,9 @@ MIN_EXTRA_BUILD_CORE_COUNT = 4
 STAGE_TIMEOUT_SECONDS = 60 * (45 if len(os.sched_getaffinity(0)) >= 4 else 120)
 FAILURE_TAIL_LINE_COUNT = 400
 SUMMARY_PATTERN = re.compile(r"^(?:\d+% tests passed.*|=+ .* in [\d.]+s.* =+)$", re.MULTILINE)
+
+stage_directories: list[str] = []
+is_interrupted = threading.Event()
 
 
 @dataclass(frozen=True)
@@ -50,7 +58,9 @@ def run_stage(name: str) -> StageResult:
     built_targets = {"build", "configure", SANITIZED_BUILD_STAGE, RELEASE_BUILD_STAGE} - {name}
     command += ["make", "--no-print-directory", name]
     command += [f"--old-file={target}" for target in built_targets]
-    with log_path.open("w") as log:
+    parent_directory = sys.argv[1] if name == MEMORY_STAGE else None
+    with log_path.open("w") as log, create_stage_directory(parent_directory) as directory:
+        command = ["env", f"TMPDIR={directory}", *command]
         exit_code = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
     result = StageResult(
         name, exit_code, time.monotonic() - start_time, log_path.read_text(errors="replace")
@@ -80,20 +90,49 @@ def kill_processes(temporary_directory: str) -> None:
                 os.kill(int(process.name), signal.SIGKILL)
 
 
+@contextmanager
+def create_stage_directory(parent_directory: str | None) -> Iterator[str]:
+    """Yields the TMPDIR of a stage, and finally kills the processes that the stage has left."""
+    with tempfile.TemporaryDirectory(
+        prefix="pg_mpp_", dir=parent_directory, ignore_cleanup_errors=True
+    ) as directory:
+        # If the tests run as root, the servers run as another user.
+        os.chmod(directory, 0o1777)
+        stage_directories.append(directory)
+        try:
+            if is_interrupted.is_set():
+                raise KeyboardInterrupt
+            yield directory
+        finally:
+            kill_processes(directory)
+
+
+def interrupt_stages(*_: object) -> None:
+    is_interrupted.set()
+    for directory in stage_directories:
+        kill_processes(directory)
+
+
 def report_skipped_stage(name: str, core_count: int) -> None:
     print(f"{name}: skipped on {core_count} cores; `make {name}` runs it", flush=True)
 
 
 def run_stages_concurrently() -> list[StageResult]:
-    """The integration tests mostly wait, so the compilers and the other tests run beside them."""
+    """The tests on clusters mostly wait, so each stage starts as soon as its build exists."""
     with ThreadPoolExecutor() as pool:
-        plain_tests = pool.submit(run_stages, ["unit-test", "integration-test"])
+        futures = [
+            pool.submit(run_stages, ["integration-test"]),
+            pool.submit(run_stages, ["unit-test"]),
+        ]
+        # This is the longest chain of stages, so no other compiler competes with its build.
         results = run_stages([SANITIZED_BUILD_STAGE])
-        release_build = pool.submit(run_stages, [RELEASE_BUILD_STAGE])
-        other_checks = pool.submit(run_stages, ["lint", "sanitize-address", "sanitize-thread"])
-        results += plain_tests.result() + run_stages(["sanitize-integration"])
-        results += release_build.result() + run_stages(["upgrade-test"])
-        return results + other_checks.result()
+        futures += [
+            pool.submit(run_stages, ["sanitize-integration"]),
+            pool.submit(run_stages, [RELEASE_BUILD_STAGE, "upgrade-test"]),
+            pool.submit(run_stages, ["sanitize-address", "sanitize-thread"]),
+            pool.submit(run_stages, ["lint"]),
+        ]
+        return results + [result for future in futures for result in future.result()]
 
 
 def run_stages_on_few_cores(core_count: int) -> list[StageResult]:
@@ -115,20 +154,14 @@ def run_stages_on_few_cores(core_count: int) -> list[StageResult]:
 
 def run_all_stages() -> list[StageResult]:
     core_count = len(os.sched_getaffinity(0))
-    with tempfile.TemporaryDirectory(prefix="pg_mpp_", ignore_cleanup_errors=True) as directory:
-        # If the tests run as root, the servers run as another user.
-        os.chmod(directory, 0o1777)
-        os.environ["TMPDIR"] = directory
-        try:
-            if core_count >= MIN_CONCURRENT_CORE_COUNT:
-                return run_stages_concurrently()
-            return run_stages_on_few_cores(core_count)
-        finally:
-            kill_processes(directory)
+    if core_count >= MIN_CONCURRENT_CORE_COUNT:
+        return run_stages_concurrently()
+    return run_stages_on_few_cores(core_count)
 
 
 def main() -> int:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGINT, interrupt_stages)
+    signal.signal(signal.SIGTERM, interrupt_stages)
     LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
     results = run_all_stages()
     failures = [result for result in results if result.exit_code]

@@ -31,6 +31,14 @@ def is_process_alive(pid: int) -> bool:
     return bool(get_thread_states(pid))
 
 
+def list_child_pids(pid: int) -> list[int]:
+    """The kernel can omit a child if `pid` reaps another during the read, so this reads twice."""
+    path = Path(f"/proc/{pid}/task/{pid}/children")
+    with suppress(OSError):
+        return sorted({int(child_pid) for _ in range(2) for child_pid in path.read_text().split()})
+    return []
+
+
 def send_signal(pids: list[int], signal_number: int) -> None:
     for pid in pids:
         with suppress(ProcessLookupError):
@@ -69,11 +77,9 @@ class Node:
         """Returns the title of the postmaster and of each of its children, by pid."""
         postmaster_pid = self.get_pid()
         titles = {}
-        for directory in Path("/proc").glob("[0-9]*") if postmaster_pid else ():
+        for pid in [postmaster_pid, *list_child_pids(postmaster_pid)] if postmaster_pid else ():
             with suppress(OSError):
-                parent_pid = int((directory / "stat").read_text().rpartition(")")[2].split()[1])
-                if postmaster_pid in (parent_pid, int(directory.name)):
-                    titles[int(directory.name)] = (directory / "cmdline").read_text()
+                titles[pid] = Path(f"/proc/{pid}/cmdline").read_text()
         return titles
 
     def get_worker_pids(self, worker_name: str) -> list[int]:
