@@ -35,6 +35,8 @@ JOB_OPTIONS: list[NumberOption] = [
     ("--interval", "interval", 0.1, "seconds that each line of the timeline covers"),
     ("--analysts", "analyst_count", 0, "sessions that run reports"),
     ("--think-time", "think_time", 0.0, "mean seconds between an analyst's reports"),
+    ("--reports-per-hour", "reports_per_hour", 0.0, "open-loop arrivals, instead of think time"),
+    ("--burst-size", "burst_size", 1, "open-loop reports that arrive at once"),
     ("--processes", "process_count", 1, "driver processes for the analysts"),
     ("--samples", "sample_count", 1, "reports to replay on the reference"),
     ("--audit-interval", "audit_interval", 0.01, "seconds between checks of the totals"),

@@ -2,6 +2,8 @@
 
 import copy
 import dataclasses
+import itertools
+import math
 import shutil
 from collections import Counter
 from decimal import Decimal
@@ -13,7 +15,9 @@ from bench.database import open_connection
 from bench.loading import LoadOptions, load_warehouse
 from bench.main_job import checks
 from bench.main_job.driver import record_history
-from bench.main_job.history import History, JobOptions, Write
+from bench.main_job.figures import compute_worst_p99
+from bench.main_job.history import ClientError, History, JobOptions, ReportRun, Write
+from bench.main_job.readers import draw_arrival_offsets
 
 ROW_COUNT = 20000
 
@@ -73,3 +77,19 @@ def test_main_job(start_cluster, tmp_path):
 def test_missed_commits_void_the_run(commit_count, is_void):
     history = History(writes=[Write("load")] * commit_count, scheduled_counts=Counter(load=100))
     assert bool(list(checks.check_commit_counts(history))) == is_void
+
+
+def test_open_loop_reports_arrive_in_bursts_at_the_requested_rate():
+    options = JobOptions("", ROW_COUNT, reports_per_hour=400_000, process_count=4)
+    offsets = Counter(itertools.takewhile(lambda t: t < 3600, draw_arrival_offsets(options, 0)))
+    assert set(offsets.values()) == {10}
+    assert offsets.total() == pytest.approx(100_000, rel=0.05)
+
+
+def test_worst_window_shows_a_short_stall_and_errors():
+    runs = [ReportRun("report", index / 8 - 1, index / 8) for index in range(8 * 600)]
+    history = History(report_runs=runs + [ReportRun("report", 290, 300)] * 10)
+    assert compute_worst_p99(history, 0, 600) == 10
+    assert compute_worst_p99(history, 301, 299) == 1
+    history.errors = [ClientError("report", "failed", 500)] * 10
+    assert compute_worst_p99(history, 301, 299) == math.inf

@@ -1,5 +1,6 @@
 """Prints the rates, latencies and errors of a run."""
 
+import bisect
 import math
 from collections import Counter
 
@@ -8,6 +9,7 @@ from bench.main_job.history import History, JobOptions
 from bench.workload import read_reports
 
 MAX_PRINTED_LINE_COUNT = 20
+WORST_WINDOW_SECONDS = 60
 
 
 def print_intervals(options: JobOptions, history: History, start_time: float) -> None:
@@ -33,6 +35,26 @@ def print_intervals(options: JobOptions, history: History, start_time: float) ->
         )
 
 
+def compute_worst_p99(history: History, start_time: float, duration: float) -> float:
+    """Returns the highest p99 of the reports that end in any WORST_WINDOW_SECONDS.
+
+    A failed report has an infinite latency. The last window includes the reports that end later.
+    """
+    events = sorted(
+        [(run.end_time, run.get_latency()) for run in history.report_runs]
+        + [(error.time, math.inf) for error in history.errors if error.activity == "report"]
+    )
+    last_offset = max(math.ceil(duration) - WORST_WINDOW_SECONDS, 0)
+    percentiles = []
+    for offset in range(last_offset + 1):
+        length = WORST_WINDOW_SECONDS if offset < last_offset else math.inf
+        begin = bisect.bisect(events, (start_time + offset,))
+        end = bisect.bisect(events, (start_time + offset + length,))
+        if begin < end:
+            percentiles.append(get_percentile([latency for _, latency in events[begin:end]], 99))
+    return max(percentiles, default=math.nan)
+
+
 def print_latencies(name: str, latencies: list[float]) -> None:
     p50, p99 = (1000 * get_percentile(latencies, percent) for percent in (50, 99))
     print(f"{name:26} {len(latencies):8} {p50:10.1f} {p99:10.1f}")
@@ -55,6 +77,8 @@ def print_figures(options: JobOptions, history: History, start_time: float) -> N
     error_counts = Counter(f"{error.activity}: {error.message}" for error in history.errors)
     for message, count in error_counts.most_common(MAX_PRINTED_LINE_COUNT):
         print(f"{count} errors in {message}")
+    worst_p99 = compute_worst_p99(history, window_start, options.duration)
+    print(f"report p99 of the worst {WORST_WINDOW_SECONDS} s: {1000 * worst_p99:.1f} ms")
     rate = 3600 * sum(run.end_time <= window_end for run in runs) / options.duration
     commit_p99 = get_percentile([w.get_latency() for w in writes], 99)
     print(f"{rate:.0f} reports/hour, commit p99 {1000 * commit_p99:.1f} ms")

@@ -28,6 +28,9 @@ class JobOptions:
     interval: float = 15
     analyst_count: int = 300
     think_time: float = 0
+    # If positive, reports arrive at this rate whether or not earlier ones have finished.
+    reports_per_hour: float = 0
+    burst_size: int = 10
     process_count: int = 4
     excluded_reports: tuple[str, ...] = ()
     sample_count: int = 60

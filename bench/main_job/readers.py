@@ -4,12 +4,23 @@ import math
 import random
 import threading
 import time
+from collections.abc import Iterator
 
 import psycopg
 
 from bench.main_job.history import TOTALS_QUERY, JobOptions, Observation, ReportRun
 from bench.main_job.session import Session, sleep_until
 from bench.workload import draw_query, draw_report, read_reports
+
+
+def draw_arrival_offsets(options: JobOptions, process_index: int) -> Iterator[float]:
+    """Yields the seconds after the start at which the open-loop reports of one process arrive."""
+    generator = random.Random(f"{options.seed} arrivals {process_index}")
+    bursts_per_second = options.reports_per_hour / 3600 / options.burst_size / options.process_count
+    offset = 0.0
+    while True:
+        offset += generator.expovariate(bursts_per_second)
+        yield from [offset] * options.burst_size
 
 
 class Analysts:
@@ -22,11 +33,13 @@ class Analysts:
         self._generator = random.Random(f"{options.seed} analysts {process_index}")
         self._capacity = math.ceil(options.sample_count / options.process_count)
         self._report_count = 0
+        self._arrival_offsets = draw_arrival_offsets(options, process_index)
         self._lock = threading.Lock()
 
     def run_session(self, session: Session, start_time: float, end_time: float) -> None:
-        sleep_until(min(start_time + self._draw_think_time(), end_time))
-        while (report_start_time := time.monotonic()) < end_time:
+        ready_time = start_time
+        while (report_start_time := self._draw_start_time(start_time, ready_time)) < end_time:
+            sleep_until(report_start_time)
             report = draw_report(self._reports, self._generator)
             query = draw_query(report, self._generator, self._options.row_count)
             try:
@@ -39,10 +52,14 @@ class Analysts:
                 session.history.report_runs.append(run)
             except psycopg.Error as error:
                 session.record_error("report", error)
-            sleep_until(min(time.monotonic() + self._draw_think_time(), end_time))
+            ready_time = time.monotonic()
 
-    def _draw_think_time(self) -> float:
-        return self._generator.expovariate(1) * self._options.think_time
+    def _draw_start_time(self, run_start_time: float, session_ready_time: float) -> float:
+        """An open-loop report is timed from its arrival, also if no session was free then."""
+        if self._options.reports_per_hour == 0:
+            return session_ready_time + self._generator.expovariate(1) * self._options.think_time
+        with self._lock:
+            return run_start_time + next(self._arrival_offsets)
 
     def _draw_sample_index(self) -> int:
         with self._lock:
