@@ -9,6 +9,7 @@
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
@@ -37,6 +38,7 @@ void initialize_cluster() {
   initialize_admission();
   initialize_read_routing();
   initialize_snapshot_registry();
+  initialize_retained_snapshots();
   initialize_transaction_waits();
   track_server_starts();
   register_dispatcher();

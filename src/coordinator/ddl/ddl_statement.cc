@@ -5,6 +5,7 @@
 #include "coordinator/access/table_storage.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/catalog/storage_file.h"
+#include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/ddl/unlogged_tables.h"
@@ -15,11 +16,13 @@ extern "C" {
 #include "catalog/index.h"
 #include "catalog/pg_constraint_d.h"
 #include "catalog/pg_database_d.h"
+#include "catalog/pg_extension_d.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_publication_d.h"
 #include "catalog/pg_publication_namespace_d.h"
 #include "catalog/pg_publication_rel_d.h"
 #include "catalog/toasting.h"
+#include "commands/extension.h"
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
 #include "mb/pg_wchar.h"
@@ -280,6 +283,10 @@ void prepare_transient_table(Oid relation_oid) {
 
 void prepare_object_drop(const ObjectAddress& object) {
   if (object.classId == DatabaseRelationId) drop_database_storages(object.objectId);
+  if (object.classId == ExtensionRelationId &&
+      object.objectId == call_postgres([] { return get_extension_oid("pg_mpp", true); })) {
+    drop_database_snapshots(MyDatabaseId);
+  }
   if (object.classId != RelationRelationId ||
       !can_have_placement(get_relation_kind(object.objectId))) {
     return;

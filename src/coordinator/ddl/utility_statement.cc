@@ -8,6 +8,7 @@
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
 #include "coordinator/ddl/stored_size_functions.h"
@@ -235,6 +236,11 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
       alter_type_and_typed_tables(castNode(AlterTableStmt, statement), call.query_text,
                                   [&] { call_postgres([&] { next_stage(call); }); });
     });
+  } else if (IsA(statement, DropdbStmt)) {
+    // The database's sessions can create snapshots until the statement has waited for their exit.
+    const Oid database_oid = get_database_oid(castNode(DropdbStmt, statement)->dbname, true);
+    next_stage(call);
+    call_cpp([&] { drop_database_snapshots(database_oid); });
   } else {
     next_stage(call);
   }

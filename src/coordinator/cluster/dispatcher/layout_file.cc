@@ -21,60 +21,33 @@ namespace mpp {
 namespace {
 
 constexpr uint32_t kFormatVersion = 2;
-constexpr size_t kBytesPerBlock = BLCKSZ - MAXALIGN(SizeOfPageHeaderData);
 
 bool has_mirrored_layout = false;
 
-// The content of block 0. Successive layouts alternate between the odd and the even blocks after
-// it, so the one WAL record that changes the header replaces the whole layout.
+// The content of block 0.
 struct Header {
   uint32_t format_version = 0;
-  // 1 or 2; 0 if no layout is stored.
-  BlockNumber first_block = 0;
-  uint64_t byte_count = 0;
+  PayloadLocation payload;
   // By node index: the quorum nodes, while they differ from the layout's nodes with replicas.
   // Otherwise all are false, as in the unused bytes after the header of releases up to 0.2.1.
   std::array<bool, kMaxNodeCount> is_previous_node{};
-
-  [[nodiscard]] BlockNumber get_block_number(size_t offset) const {
-    return first_block + 2 * (offset / kBytesPerBlock);
-  }
 };
 
-std::string read_block(BlockNumber block_number, size_t byte_count,
-                       RelFileNumber file_number = kLayoutFileNumber) {
-  std::string bytes(byte_count, '\0');
-  update_block(file_number, block_number, block_number == 0, [&](Page page) {
-    std::copy_n(PageGetContents(page), byte_count, bytes.begin());
-    return false;
-  });
-  return bytes;
+Header read_header() {
+  return deserialize<Header>(read_block(kLayoutFileNumber, 0, serialize(Header()).size()));
 }
-
-void write_block(BlockNumber block_number, std::string_view bytes) {
-  update_block(kLayoutFileNumber, block_number, true, [&](Page page) {
-    get_used_bytes(page) = std::ranges::copy(bytes, PageGetContents(page)).out - page;
-    return true;
-  });
-}
-
-Header read_header() { return deserialize<Header>(read_block(0, sizeof(Header))); }
 
 uint64_t flush_header(const Header& header) {
-  write_block(0, serialize(header));
+  write_block(kLayoutFileNumber, 0, serialize(header));
   call_postgres([] { XLogFlush(XactLastRecEnd); });
   return XactLastRecEnd;
 }
 
 uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes = {}) {
-  const std::string bytes = serialize(layout);
-  Header header{kFormatVersion, read_header().first_block % 2 + 1, bytes.size()};
+  Header header{kFormatVersion,
+                write_payload(kLayoutFileNumber, read_header().payload, serialize(layout))};
   if (quorum_nodes != list_nodes_with_replicas(layout.map)) {
     for (const NodeIndex index : quorum_nodes) header.is_previous_node[index] = true;
-  }
-  for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerBlock) {
-    write_block(header.get_block_number(offset),
-                std::string_view(bytes).substr(offset, kBytesPerBlock));
   }
   return flush_header(header);
 }
@@ -82,10 +55,10 @@ uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& qu
 ClusterLayout make_first_layout() {
   const std::vector<ClusterNode>& nodes = get_configured_nodes();
   // Only format version 1 wrote the cluster file without a layout.
-  if (std::filesystem::exists(fmt::format("global/{}", kClusterFileNumber))) {
+  if (std::filesystem::exists(get_logged_file_path(kClusterFileNumber))) {
     // Its rows were hashed for the node count in that file. A resize adds any further nodes.
     const auto [format_version, node_count] = deserialize<std::pair<uint32_t, uint32_t>>(
-        read_block(0, 2 * sizeof(uint32_t), kClusterFileNumber));
+        read_block(kClusterFileNumber, 0, 2 * sizeof(uint32_t)));
     if (node_count == 0 || node_count > nodes.size()) {
       throw_error(sqlstate::kInvalidParameterValue,
                   "the cluster to upgrade has {} data nodes, but mpp.data_nodes has {} entries",
@@ -101,12 +74,8 @@ ClusterLayout make_first_layout() {
   return make_initial_layout(allocation_nodes, get_copy_count());
 }
 
-// The header is durable before the file grows, so a longer file without one has lost that block.
 void create_layout() {
-  const std::string path = fmt::format("global/{}", kLayoutFileNumber);
-  if (read_header().format_version == 0 && std::filesystem::file_size(path) > BLCKSZ) {
-    throw_error(sqlstate::kDataCorrupted, "block 0 of file \"{}\" is empty", path);
-  }
+  if (read_header().format_version == 0) check_file_has_no_payload(kLayoutFileNumber);
   flush_header({kFormatVersion});
   write_layout(make_first_layout());
 }
@@ -117,18 +86,14 @@ ClusterLayout read_layout() {
     throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not {}",
                 kLayoutFileNumber, header.format_version, kFormatVersion);
   }
-  std::string bytes;
-  while (bytes.size() < header.byte_count) {
-    bytes += read_block(header.get_block_number(bytes.size()),
-                        std::min(kBytesPerBlock, header.byte_count - bytes.size()));
-  }
-  return deserialize<ClusterLayout>(bytes, sqlstate::kDataCorrupted);
+  return deserialize<ClusterLayout>(read_payload(kLayoutFileNumber, header.payload),
+                                    sqlstate::kDataCorrupted);
 }
 
 }  // namespace
 
 ClusterLayout load_layout() {
-  if (read_header().first_block == 0) create_layout();
+  if (read_header().payload.first_block == 0) create_layout();
   ClusterLayout layout = read_layout();
   // A restored cluster may have fewer copies than the original.
   if (std::filesystem::exists(kRestoredLayoutMarkerName)) {
@@ -151,9 +116,9 @@ ClusterLayout load_layout() {
 
 std::optional<ClusterLayout> read_replayed_layout() {
   // Reading the header would create a missing block.
-  const std::string path = fmt::format("global/{}", kLayoutFileNumber);
+  const std::string path = get_logged_file_path(kLayoutFileNumber);
   if (!std::filesystem::exists(path) || std::filesystem::file_size(path) <= BLCKSZ ||
-      read_header().first_block == 0)
+      read_header().payload.first_block == 0)
     return std::nullopt;
   return read_layout();
 }

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "postgres/error_boundary.h"
@@ -108,6 +109,7 @@ void SnapshotPublisher::update_session(int process_number) {
     if (!is_renewed && !session.snapshots.empty()) request_snapshot_registration(process_number);
   } else if ((is_renewed || session.stopped_round_count > kMaxStoppedRoundCount) &&
              !current->is_truncated) {
+    if (!is_renewed) abandon_unlisted_snapshots(process_number);
     // The list was complete at some moment after the previous round, except for a snapshot that the
     // session had taken but not yet pushed on the active stack. The session may have been paused in
     // that state for any time, but it took the snapshot after its previous renewal, so the snapshot
@@ -138,11 +140,17 @@ std::optional<LiveSnapshots> SnapshotPublisher::collect_live_snapshots() {
   }
 
   LiveSnapshots live{.floor = floor->snapshot};
-  for (const auto& snapshots : registered_snapshots_) {
+  const auto add_snapshots = [&](const std::vector<DistributedSnapshot>& snapshots) {
     std::ranges::copy_if(snapshots, std::back_inserter(live.snapshots), [&](const auto& snapshot) {
       return !snapshot.is_at_or_after(live.floor);
     });
-  }
+  };
+  std::ranges::for_each(registered_snapshots_, add_snapshots);
+  // A session adds a retained snapshot to that list before it releases its own copy, so the list
+  // must be read after the sessions.
+  call_postgres([] { StartTransactionCommand(); });
+  add_snapshots(collect_retained_snapshots(live));
+  call_postgres([] { CommitTransactionCommand(); });
   std::ranges::sort(live.snapshots, {}, [](const DistributedSnapshot& snapshot) {
     return std::tie(snapshot.xmax, snapshot.running_gxids);
   });

@@ -13,7 +13,8 @@ namespace mpp {
 // collect_live_snapshots() is one round, in which the publisher takes a snapshot of its own and
 // reads the list of each session (snapshot_registry.h). A session may hold a snapshot that it has
 // not listed yet, so each session has a floor that precedes all its unlisted snapshots. The
-// published floor is the oldest of those.
+// published floor is the oldest of those. Every result also lists the retained snapshots
+// (retained_snapshot_list.h), which do not hold back the floor.
 class SnapshotPublisher {
  public:
   SnapshotPublisher();

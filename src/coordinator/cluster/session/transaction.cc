@@ -49,6 +49,7 @@ struct TransactionState {
   SubTransactionId last_written_subtransaction_id = InvalidSubTransactionId;
   bool has_used_shared_table = false;
   bool has_voted = false;
+  bool needs_durable_commit = false;
   // Whether the transaction ends with a record that is flushed, also on a required standby.
   bool is_synchronous = false;
   bool is_preparing = false;
@@ -347,6 +348,8 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   return true;
 }
 
+void require_durable_commit() { state.needs_durable_commit = true; }
+
 void set_write_callbacks(void (*flush)(), void (*send_final)()) {
   flush_writes = flush;
   send_final_writes = send_final;
@@ -369,6 +372,7 @@ void refuse_prepare_transaction() {
 void prepare_commit() {
   call_postgres(install_commit_callbacks);
   run_phase_one();
+  if (state.needs_durable_commit) require_durable_commit_record();
   if (!is_commit_synchronous()) return;
   require_commit_quorum();
   state.is_synchronous = true;

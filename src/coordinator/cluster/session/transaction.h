@@ -51,6 +51,10 @@ TransactionContext make_write_context(CommandId command_id, SubTransactionId sub
 // Returns false without waiting if `is_conditional` is true and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
 
+// Makes the commit as durable as one that has written distributed tables, regardless of
+// synchronous_commit.
+void require_durable_commit();
+
 // Sets the two functions through which this module reaches the write buffers of a higher layer.
 // `flush` sends the buffered writes and waits for their acknowledgement; it runs before each read
 // context is made. `send_final` only sends them. A commit calls `send_final`, requests the votes

@@ -1,6 +1,9 @@
 #include "coordinator/cluster/session/view_rows.h"
 
+#include <absl/strings/str_join.h>
+
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/gxid.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -37,6 +40,11 @@ Field make_timestamp(int64_t timestamp) {
 }
 
 Field make_node_name(NodeIndex node_index) { return make_text(get_data_nodes()[node_index].name); }
+
+Field make_snapshot_text(const DistributedSnapshot& snapshot) {
+  return make_text(fmt::format("{}:{}:{}", get_oldest_running_gxid(snapshot), snapshot.xmax,
+                               absl::StrJoin(snapshot.running_gxids, ",")));
+}
 
 Datum return_rows(FunctionCallInfo call, absl::FunctionRef<void(RowWriter)> write_rows,
                   NodeRole role) {

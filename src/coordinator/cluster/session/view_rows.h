@@ -22,6 +22,8 @@ using RowWriter = absl::FunctionRef<void(std::initializer_list<Field>)>;
 Field make_text(const std::string& text);
 Field make_timestamp(int64_t timestamp);
 Field make_node_name(NodeIndex node_index);
+// Returns the text form of a pg_snapshot.
+Field make_snapshot_text(const DistributedSnapshot& snapshot);
 
 // Called from C-style code. Returns no rows unless this server has `role`.
 Datum return_rows(FunctionCallInfo call, absl::FunctionRef<void(RowWriter)> write_rows,

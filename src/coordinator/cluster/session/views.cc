@@ -1,7 +1,5 @@
 // The functions behind the cluster's views. Each returns rows only on servers of one role.
 
-#include <absl/strings/str_join.h>
-
 #include <optional>
 
 #include "coordinator/cluster/session/node_client.h"
@@ -85,10 +83,8 @@ void write_live_snapshots(RowWriter write_row) {
     const std::optional<SessionSnapshots> session = read_session_snapshots(process_number);
     if (!session) continue;
     for (const auto& ids : session->snapshots) {
-      const DistributedSnapshot snapshot = widen_snapshot_ids(ids);
       write_row({Int32GetDatum(GetPGProcByNumber(process_number)->pid),
-                 make_text(fmt::format("{}:{}:{}", get_oldest_running_gxid(snapshot), snapshot.xmax,
-                                       absl::StrJoin(snapshot.running_gxids, ",")))});
+                 make_snapshot_text(widen_snapshot_ids(ids))});
     }
   }
 }

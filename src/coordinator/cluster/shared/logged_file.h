@@ -7,6 +7,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <string>
+#include <string_view>
+
 #include "postgres/server.h"
 
 extern "C" {
@@ -19,6 +22,7 @@ namespace mpp {
 inline constexpr RelFileNumber kClusterFileNumber = 9876;
 // Format version 1 used 9877.
 inline constexpr RelFileNumber kLayoutFileNumber = 9880;
+inline constexpr RelFileNumber kSnapshotFileNumber = 9882;
 
 // Calls `update` with a locked copy of the block, which is created if necessary, and logs the
 // changes if it returns true. Then calls `on_logged`, still with the lock. Neither may throw. Only
@@ -31,5 +35,29 @@ void update_block(
 inline LocationIndex& get_used_bytes(Page page) {
   return reinterpret_cast<PageHeader>(page)->pd_lower;
 }
+
+// Relative to the data directory.
+std::string get_logged_file_path(RelFileNumber file_number);
+
+// These access the bytes after the page header. Reading block 0 creates it if necessary.
+std::string read_block(RelFileNumber file_number, BlockNumber block_number, size_t byte_count);
+void write_block(RelFileNumber file_number, BlockNumber block_number, std::string_view bytes);
+
+// A payload is a byte string of any length, whose location is stored in a header in block 0.
+// Successive payloads alternate between the odd and the even blocks, so the one WAL record that
+// changes the header replaces the whole payload.
+struct PayloadLocation {
+  // 1 or 2; 0 if no payload is stored.
+  BlockNumber first_block = 0;
+  uint64_t byte_count = 0;
+};
+
+std::string read_payload(RelFileNumber file_number, PayloadLocation location);
+// Leaves the payload at `current` intact. The caller then stores the result in the header.
+PayloadLocation write_payload(RelFileNumber file_number, PayloadLocation current,
+                              std::string_view bytes);
+// Call if the header is empty. A header is flushed before the first payload is written, so a file
+// with further blocks has lost block 0, and the function throws kDataCorrupted.
+void check_file_has_no_payload(RelFileNumber file_number);
 
 }  // namespace mpp

@@ -14,6 +14,9 @@ namespace mpp {
 template <typename Value>
 class SharedMessage {
  public:
+  // Of the serialized value.
+  static constexpr size_t kCapacity = size_t{1} << 20;
+
   void write_value(const Value& value) {
     const std::string bytes = serialize(value);
     if (bytes.size() > kCapacity) {
@@ -42,8 +45,6 @@ class SharedMessage {
   }
 
  private:
-  static constexpr size_t kCapacity = size_t{1} << 20;
-
   struct Buffer {
     std::atomic<size_t> byte_count;
     std::array<char, kCapacity> bytes;

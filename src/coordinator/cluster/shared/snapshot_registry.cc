@@ -33,6 +33,8 @@ struct Slot {
   std::atomic<bool> has_used_nodes;
   std::atomic<bool> is_truncated;
   std::atomic<uint32_t> word_count;
+  // Written by the dispatcher; see abandon_unlisted_snapshots().
+  std::atomic<LocalTransactionId> abandoned_transaction_id;
 };
 
 // No process of PostgreSQL uses this signal, so all inherit the postmaster's handler.
@@ -205,6 +207,15 @@ void request_snapshot_registration(int process_number) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   const int pid = process->pid;
   if (pid != 0) kill(pid, kRegistrationSignal);
+}
+
+void abandon_unlisted_snapshots(int process_number) {
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  get_slot(process_number).abandoned_transaction_id = process->vxid.lxid;
+}
+
+bool may_have_lost_snapshot() {
+  return get_slot(MyProcNumber).abandoned_transaction_id == MyProc->vxid.lxid;
 }
 
 void initialize_snapshot_registry() {

@@ -34,6 +34,11 @@ void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_id
 // Asks the session to renew its list. It may be unable to do so at this moment.
 void request_snapshot_registration(int process_number);
 
+// Called by the dispatcher before the floor passes the unlisted snapshots of a stopped process.
+void abandon_unlisted_snapshots(int process_number);
+// Returns whether abandon_unlisted_snapshots() was called for the current transaction.
+bool may_have_lost_snapshot();
+
 // The next four functions are stages of PostgreSQL's hooks, and report errors with ereport.
 
 // Publishes all snapshots that PostgreSQL holds in this process.

@@ -3,7 +3,11 @@
 // every transaction from the oldest relfrozenxid on, and this table's advances only as far as all
 // nodes have settled. Unlike a replication slot, it does not delay the cleanup of any other table.
 
+#include <algorithm>
+
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
 #include "postgres/server.h"
@@ -19,7 +23,10 @@ namespace {
 
 TransactionId limit_frozen_xid(Relation relation, TransactionId frozen_xid) {
   if (get_node_role() != NodeRole::kCoordinator) return frozen_xid;
-  const auto unsettled_xid = static_cast<TransactionId>(get_shared_state().oldest_unsettled_gxid);
+  // Transactions below `unsettled_gxid` are finished, so they add no stamp after this read.
+  const Gxid unsettled_gxid = get_shared_state().oldest_unsettled_gxid;
+  const auto unsettled_xid =
+      static_cast<TransactionId>(std::min(unsettled_gxid, call_cpp(find_oldest_undecided_stamp)));
   const TransactionId current_xid = relation->rd_rel->relfrozenxid;
   if (!TransactionIdIsNormal(unsettled_xid) || TransactionIdPrecedes(unsettled_xid, current_xid)) {
     return current_xid;

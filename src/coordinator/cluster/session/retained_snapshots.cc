@@ -1,0 +1,185 @@
+#include "coordinator/cluster/session/retained_snapshots.h"
+
+#include <algorithm>
+
+#include "common/fault_point.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/snapshot_registry.h"
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "access/xlog.h"
+#include "utils/snapmgr.h"
+#include "utils/timestamp.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::string_view kNameTooLong = "42622";
+constexpr std::string_view kUndefinedObject = "42704";
+constexpr std::string_view kDuplicateObject = "42710";
+
+constexpr size_t kMaxNameBytes = NAMEDATALEN - 1;
+
+[[noreturn]] void throw_undefined_snapshot(std::string_view name) {
+  throw_error(kUndefinedObject, "snapshot \"{}\" does not exist", name);
+}
+
+Gxid get_own_gxid() { return U64FromFullTransactionId(GetTopFullTransactionIdIfAny()); }
+
+TransactionContext make_lookup_context(Snapshot reader) {
+  if (RecoveryInProgress()) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "retained snapshots cannot be used on a standby coordinator");
+  }
+  TransactionContext context = make_read_context(reader);
+  // make_read_context() sets the gxid only after a write to a distributed table.
+  context.gxid = get_own_gxid();
+  return context;
+}
+
+// The WAL records of the list carry the subtransaction's id, so recovery reuses neither id.
+CommandStamp make_command_stamp() {
+  require_durable_commit();
+  return call_postgres([] {
+    return CommandStamp{U64FromFullTransactionId(GetTopFullTransactionId()),
+                        U64FromFullTransactionId(GetCurrentFullTransactionId()),
+                        GetCurrentCommandId(true)};
+  });
+}
+
+// Locks `key`, and returns its newest entry unless that is dropped.
+std::optional<RetainedSnapshot> lock_current_entry(const SnapshotKey& key) {
+  lock_snapshot_key(key);
+  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  const auto find_entry = [&](DistributedSnapshot snapshot) {
+    const TransactionContext reader{
+        .gxid = get_own_gxid(), .command_id = InvalidCommandId, .snapshot = std::move(snapshot)};
+    return std::ranges::find_if(
+        *entries, [&](const auto& entry) { return entry.key == key && entry.is_visible(reader); });
+  };
+  const auto current = find_entry({.xmax = UINT64_MAX});
+  if (IsolationUsesXactSnapshot() &&
+      current != find_entry(make_lookup_context(call_postgres(GetTransactionSnapshot)).snapshot)) {
+    throw Error(
+        sqlstate::kSerializationFailure,
+        fmt::format("could not serialize access due to a concurrent change of snapshot \"{}\"",
+                    key.name),
+        {}, "Retry the transaction.");
+  }
+  if (current == entries->end()) return std::nullopt;
+  return *current;
+}
+
+// A snapshot that another transaction is dropping still counts, because that drop may roll back.
+void check_snapshot_count(const RetainedSnapshotList& entries, const SnapshotKey& key) {
+  const size_t snapshot_count = std::ranges::count_if(entries, [&](const RetainedSnapshot& entry) {
+    const bool is_dropped = entry.has_dropper() && (entry.dropper.gxid == get_own_gxid() ||
+                                                    entry.dropper.undecided_gxid == kInvalidGxid);
+    return entry.key.kind == key.kind && !is_dropped;
+  });
+  if (snapshot_count < kMaxRetainedSnapshotCount) return;
+  throw Error(sqlstate::kProgramLimitExceeded,
+              fmt::format("cannot create snapshot \"{}\": the limit is {} snapshots per cluster",
+                          key.name, kMaxRetainedSnapshotCount),
+              {}, "The view mpp.snapshots of each database lists its snapshots.");
+}
+
+// Precondition: the transaction has locked `keys`.
+void drop_entries(std::span<const SnapshotKey> keys) {
+  const CommandStamp stamp = make_command_stamp();
+  update_retained_snapshots([&](RetainedSnapshotList& entries) {
+    for (RetainedSnapshot& entry : entries) {
+      if (!entry.has_dropper() && std::ranges::find(keys, entry.key) != keys.end())
+        entry.dropper = stamp;
+    }
+  });
+}
+
+}  // namespace
+
+SnapshotKey make_named_snapshot_key(std::string_view name) {
+  if (name.empty())
+    throw Error(sqlstate::kInvalidParameterValue, "snapshot name must not be empty");
+  if (name.size() > kMaxNameBytes) {
+    throw_error(kNameTooLong, "snapshot name has {} bytes, but the limit is {}", name.size(),
+                kMaxNameBytes);
+  }
+  return {MyDatabaseId, SnapshotKind::kNamed, std::string(name)};
+}
+
+void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot) {
+  if (lock_current_entry(key))
+    throw_error(kDuplicateObject, "snapshot \"{}\" already exists", key.name);
+  const RetainedSnapshot entry{.key = key,
+                               .snapshot = make_lookup_context(snapshot).snapshot,
+                               .owner_oid = GetUserId(),
+                               .creation_time = GetCurrentTimestamp(),
+                               .creator = make_command_stamp()};
+  update_retained_snapshots([&](RetainedSnapshotList& entries) {
+    hit_fault_point("snapshot_before_registration");
+    check_snapshot_count(entries, key);
+    entries.push_back(entry);
+  });
+  // The dispatcher sets this flag before it reads the list, so it either has seen `entry`, or has
+  // kept `snapshot` covered for the session until now, or the flag is set.
+  if (may_have_lost_snapshot()) {
+    throw Error(sqlstate::kSnapshotTooOld,
+                fmt::format("cannot create snapshot \"{}\" in a transaction whose process was "
+                            "stopped by a signal",
+                            key.name),
+                "Cleanup may have removed rows that the transaction sees.",
+                "Retry the transaction.");
+  }
+}
+
+void drop_retained_snapshot(const SnapshotKey& key,
+                            absl::FunctionRef<void(const RetainedSnapshot&)> check_entry) {
+  const std::optional<RetainedSnapshot> entry = lock_current_entry(key);
+  if (!entry) throw_undefined_snapshot(key.name);
+  check_entry(*entry);
+  drop_entries({&key, 1});
+}
+
+void drop_database_snapshots(Oid database_oid) {
+  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  std::vector<SnapshotKey> keys;
+  for (const RetainedSnapshot& entry : *entries) {
+    if (entry.key.database_oid != database_oid) continue;
+    lock_snapshot_key(entry.key);
+    keys.push_back(entry.key);
+  }
+  if (!keys.empty()) drop_entries(keys);
+}
+
+std::optional<DistributedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader) {
+  const TransactionContext context = make_lookup_context(reader);
+  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  for (const RetainedSnapshot& entry : *entries) {
+    if (entry.key != key || !entry.is_visible(context)) continue;
+    pin_retained_snapshot(entry);
+    return entry.snapshot;
+  }
+  return std::nullopt;
+}
+
+DistributedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader) {
+  std::optional<DistributedSnapshot> snapshot =
+      find_retained_snapshot(make_named_snapshot_key(name), reader);
+  if (!snapshot) throw_undefined_snapshot(name);
+  return std::move(*snapshot);
+}
+
+RetainedSnapshotList list_retained_snapshots(SnapshotKind kind, Snapshot reader) {
+  const TransactionContext context = make_lookup_context(reader);
+  RetainedSnapshotList entries = *read_retained_snapshots();
+  std::erase_if(entries, [&](const RetainedSnapshot& entry) {
+    return entry.key.database_oid != MyDatabaseId || entry.key.kind != kind ||
+           !entry.is_visible(context);
+  });
+  return entries;
+}
+
+}  // namespace mpp

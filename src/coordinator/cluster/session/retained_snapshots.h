@@ -1,0 +1,50 @@
+#pragma once
+
+// Creates, drops and resolves retained snapshots. These operations are transactional, like those on
+// the rows of a table whose primary key is SnapshotKey. A transaction replaces a snapshot by
+// dropping and creating its key; each reader then gets the version that its own snapshot sees.
+// No function checks a privilege. All throw Error or PostgresError.
+
+#include <optional>
+#include <string_view>
+
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
+
+extern "C" {
+#include "utils/snapshot.h"
+}
+
+namespace mpp {
+
+// Of each SnapshotKind, in all databases together.
+inline constexpr size_t kMaxRetainedSnapshotCount = 1000;
+
+// Returns the key of a user's snapshot in the current database. Throws if `name` is empty or too
+// long.
+SnapshotKey make_named_snapshot_key(std::string_view name);
+
+// Retains `snapshot`, which must be active or registered, with the current user as the owner. The
+// retained snapshot sees no write of the current transaction. Waits for a concurrent transaction
+// that has created or dropped `key`.
+void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot);
+
+// Waits as create_retained_snapshot() does, but not for readers. `check_entry` may throw to refuse
+// the drop; it runs without the list's lock.
+void drop_retained_snapshot(
+    const SnapshotKey& key,
+    absl::FunctionRef<void(const RetainedSnapshot&)> check_entry = [](const RetainedSnapshot&) {});
+
+// Drops the snapshots of every kind.
+void drop_database_snapshots(Oid database_oid);
+
+// Returns the snapshot that `key` names for `reader`, which must be active or registered. The
+// result stays covered until the current transaction ends, or the current subtransaction aborts.
+std::optional<DistributedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader);
+
+// As find_retained_snapshot(), for a user's snapshot. Throws kUndefinedObject if there is none.
+DistributedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader);
+
+// Returns the entries of the current database that `reader` sees.
+RetainedSnapshotList list_retained_snapshots(SnapshotKind kind, Snapshot reader);
+
+}  // namespace mpp

@@ -1,0 +1,216 @@
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "common/fault_point.h"
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/logged_file.h"
+#include "coordinator/cluster/shared/shared_message.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "access/xlog.h"
+#include "catalog/pg_extension_d.h"
+#include "common/hashfn.h"
+#include "storage/lock.h"
+}
+
+namespace mpp {
+namespace {
+
+using SharedList = SharedMessage<RetainedSnapshotList>;
+
+constexpr uint32_t kFormatVersion = 1;
+
+// The content of block 0.
+struct Header {
+  uint32_t format_version = 0;
+  PayloadLocation payload;
+};
+
+// The subobject ids of this module's heavyweight locks; 0 to 2 belong to other modules.
+enum class LockKind : uint16_t { kList = 16, kKey, kPin };
+
+SharedList* shared_list;
+
+LOCKTAG make_lock_tag(LockKind kind, std::string_view identity = {}) {
+  const uint32 hash = hash_bytes(reinterpret_cast<const unsigned char*>(identity.data()),
+                                 static_cast<int>(identity.size()));
+  LOCKTAG tag;
+  SET_LOCKTAG_OBJECT(tag, InvalidOid, ExtensionRelationId, hash, static_cast<uint16>(kind));
+  return tag;
+}
+
+// A hash collision only delays the removal of an entry.
+LOCKTAG make_pin_tag(const RetainedSnapshot& entry) {
+  return make_lock_tag(LockKind::kPin, serialize(entry.snapshot));
+}
+
+bool acquire_lock(const LOCKTAG& tag, LOCKMODE mode, bool is_conditional = false) {
+  return call_postgres(
+      [&] { return LockAcquire(&tag, mode, false, is_conditional) != LOCKACQUIRE_NOT_AVAIL; });
+}
+
+void release_exclusive_lock(const LOCKTAG& tag) {
+  call_postgres([&] { LockRelease(&tag, ExclusiveLock, false); });
+}
+
+// The file does not exist until the first snapshot is created.
+Header read_header() {
+  const std::string path = get_logged_file_path(kSnapshotFileNumber);
+  if (!std::filesystem::exists(path)) return {};
+  const auto header =
+      deserialize<Header>(read_block(kSnapshotFileNumber, 0, serialize(Header()).size()));
+  if (header.format_version == 0) {
+    check_file_has_no_payload(kSnapshotFileNumber);
+  } else if (header.format_version != kFormatVersion) {
+    throw_error(sqlstate::kDataCorrupted, "file \"{}\" has format version {}, not {}", path,
+                header.format_version, kFormatVersion);
+  }
+  return header;
+}
+
+RetainedSnapshotList read_file() {
+  const PayloadLocation payload = read_header().payload;
+  if (payload.first_block == 0) return {};
+  return deserialize<RetainedSnapshotList>(read_payload(kSnapshotFileNumber, payload),
+                                           sqlstate::kDataCorrupted);
+}
+
+// A drop leaves the byte count unchanged, so it never exceeds the limit.
+void write_file(const RetainedSnapshotList& entries) {
+  const std::string bytes = serialize(entries);
+  if (bytes.size() > SharedList::kCapacity) {
+    throw Error(sqlstate::kProgramLimitExceeded,
+                fmt::format("the list of retained snapshots would exceed the limit of {} bytes",
+                            SharedList::kCapacity),
+                "A dropped snapshot counts until the transactions that can read it have ended.");
+  }
+  const Header header = read_header();
+  if (header.format_version == 0) {
+    write_block(kSnapshotFileNumber, 0, serialize(Header{kFormatVersion}));
+    call_postgres([] { XLogFlush(XactLastRecEnd); });
+  }
+  const PayloadLocation payload = write_payload(kSnapshotFileNumber, header.payload, bytes);
+  hit_fault_point("snapshot_list_before_header");
+  write_block(kSnapshotFileNumber, 0, serialize(Header{kFormatVersion, payload}));
+}
+
+Outcome find_command_outcome(const CommandStamp& stamp) {
+  if (stamp.gxid == kInvalidGxid) return Outcome::kAborted;
+  return stamp.undecided_gxid == kInvalidGxid ? Outcome::kCommitted
+                                              : find_outcome(stamp.undecided_gxid);
+}
+
+// A status is unknown only if pg_xact was truncated without the hold of status_hold.cc. The
+// snapshot is then kept.
+void record_outcomes(RetainedSnapshotList& entries) {
+  const auto record_outcome = [](CommandStamp& stamp, Outcome default_outcome) {
+    Outcome outcome = find_command_outcome(stamp);
+    if (outcome == Outcome::kUnknown) outcome = default_outcome;
+    if (outcome == Outcome::kCommitted) stamp.undecided_gxid = kInvalidGxid;
+    if (outcome == Outcome::kAborted) stamp = {};
+  };
+  for (RetainedSnapshot& entry : entries) {
+    record_outcome(entry.creator, Outcome::kCommitted);
+    record_outcome(entry.dropper, Outcome::kAborted);
+  }
+  std::erase_if(entries, [](const auto& entry) { return entry.creator.gxid == kInvalidGxid; });
+}
+
+// Returns false if `is_conditional` is true and another process has the lock. After an exception,
+// the abort of the transaction or subtransaction releases the lock.
+bool update_list(bool is_conditional, absl::FunctionRef<void(RetainedSnapshotList&)> update) {
+  const LOCKTAG tag = make_lock_tag(LockKind::kList);
+  if (!acquire_lock(tag, ExclusiveLock, is_conditional)) return false;
+  if (shared_list->get_version() == 0) shared_list->write_value(read_file());
+  const std::shared_ptr<const RetainedSnapshotList> old_entries = read_retained_snapshots();
+  RetainedSnapshotList entries = *old_entries;
+  record_outcomes(entries);
+  update(entries);
+  if (entries != *old_entries) {
+    write_file(entries);
+    shared_list->write_value(entries);
+  }
+  release_exclusive_lock(tag);
+  return true;
+}
+
+// Precondition: record_outcomes() has processed `entry`. A transaction that the floor shows as
+// finished is in flushed and replicated WAL, so no crash or promotion undoes the drop.
+bool is_removable(const RetainedSnapshot& entry, const LiveSnapshots& sessions) {
+  const auto sees_entry = [&](const DistributedSnapshot& reader) {
+    return reader.is_finished(entry.creator.gxid) && !reader.is_finished(entry.dropper.gxid);
+  };
+  if (!entry.has_dropper() || !sessions.floor.is_finished(entry.dropper.gxid) ||
+      std::ranges::any_of(sessions.snapshots, sees_entry)) {
+    return false;
+  }
+  const LOCKTAG tag = make_pin_tag(entry);
+  if (!acquire_lock(tag, ExclusiveLock, true)) return false;
+  release_exclusive_lock(tag);
+  return true;
+}
+
+}  // namespace
+
+bool CommandStamp::is_visible(const TransactionContext& reader) const {
+  if (gxid == kInvalidGxid) return false;
+  if (gxid == reader.gxid)
+    return command_id < reader.command_id && find_command_outcome(*this) == Outcome::kRunning;
+  return reader.snapshot.is_finished(gxid) && find_command_outcome(*this) == Outcome::kCommitted;
+}
+
+std::shared_ptr<const RetainedSnapshotList> read_retained_snapshots() {
+  static std::shared_ptr<const RetainedSnapshotList> cached_entries;
+  static uint64_t cached_version = 0;
+  if (shared_list->get_version() == 0) update_list(false, [](RetainedSnapshotList&) {});
+  if (const uint64_t version = shared_list->get_version(); version != cached_version) {
+    cached_entries = std::make_shared<RetainedSnapshotList>(shared_list->read_value());
+    cached_version = version;
+  }
+  return cached_entries;
+}
+
+void update_retained_snapshots(absl::FunctionRef<void(RetainedSnapshotList&)> update) {
+  update_list(false, update);
+}
+
+void lock_snapshot_key(const SnapshotKey& key) {
+  acquire_lock(make_lock_tag(LockKind::kKey, serialize(key)), ExclusiveLock);
+}
+
+void pin_retained_snapshot(const RetainedSnapshot& entry) {
+  acquire_lock(make_pin_tag(entry), ShareLock);
+}
+
+std::vector<DistributedSnapshot> collect_retained_snapshots(const LiveSnapshots& sessions) {
+  update_list(true, [&](RetainedSnapshotList& entries) {
+    std::erase_if(entries, [&](const auto& entry) { return is_removable(entry, sessions); });
+  });
+  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  std::vector<DistributedSnapshot> snapshots;
+  for (const RetainedSnapshot& entry : *entries) snapshots.push_back(entry.snapshot);
+  return snapshots;
+}
+
+Gxid find_oldest_undecided_stamp() {
+  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  Gxid oldest_gxid = UINT64_MAX;
+  for (const RetainedSnapshot& entry : *entries) {
+    for (const CommandStamp& stamp : {entry.creator, entry.dropper}) {
+      if (stamp.undecided_gxid != kInvalidGxid) oldest_gxid = std::min(oldest_gxid, stamp.gxid);
+    }
+  }
+  return oldest_gxid;
+}
+
+void initialize_retained_snapshots() {
+  add_shared_memory(
+      "mpp retained snapshots", [] { return sizeof(SharedList); },
+      [](void* memory) { shared_list = new (memory) SharedList; });
+}
+
+}  // namespace mpp
