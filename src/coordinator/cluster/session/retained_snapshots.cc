@@ -7,9 +7,14 @@
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "postgres/error_boundary.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "access/genam.h"
+#include "access/htup_details.h"
 #include "access/xlog.h"
+#include "catalog/pg_inherits.h"
+#include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/timestamp.h"
 }
@@ -50,10 +55,30 @@ CommandStamp make_command_stamp() {
   });
 }
 
+InheritanceLinks read_inheritance(Snapshot snapshot) {
+  // The first command sees no change of its own transaction.
+  SnapshotData committed_state = *snapshot;
+  committed_state.curcid = FirstCommandId;
+  const OpenRelation catalog(InheritsRelationId);
+  InheritanceLinks links;
+  call_postgres([&] {
+    SysScanDesc scan =
+        systable_beginscan(catalog.get(), InvalidOid, false, &committed_state, 0, nullptr);
+    while (HeapTuple tuple = systable_getnext(scan)) {
+      const auto* link = static_cast<Form_pg_inherits>(GETSTRUCT(tuple));
+      if (!link->inhdetachpending && get_rel_relkind(link->inhparent) != RELKIND_PARTITIONED_INDEX)
+        links.emplace_back(link->inhrelid, link->inhparent);
+    }
+    systable_endscan(scan);
+  });
+  std::ranges::sort(links);
+  return links;
+}
+
 // Locks `key`, and returns its newest entry unless that is dropped.
-std::optional<RetainedSnapshot> lock_current_entry(const SnapshotKey& key) {
+std::optional<SnapshotEntry> lock_current_entry(const SnapshotKey& key) {
   lock_snapshot_key(key);
-  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
   const auto find_entry = [&](DistributedSnapshot snapshot) {
     const TransactionContext reader{
         .gxid = get_own_gxid(), .command_id = InvalidCommandId, .snapshot = std::move(snapshot)};
@@ -74,8 +99,8 @@ std::optional<RetainedSnapshot> lock_current_entry(const SnapshotKey& key) {
 }
 
 // A snapshot that another transaction is dropping still counts, because that drop may roll back.
-void check_snapshot_count(const RetainedSnapshotList& entries, const SnapshotKey& key) {
-  const size_t snapshot_count = std::ranges::count_if(entries, [&](const RetainedSnapshot& entry) {
+void check_snapshot_count(const SnapshotEntries& entries, const SnapshotKey& key) {
+  const size_t snapshot_count = std::ranges::count_if(entries, [&](const SnapshotEntry& entry) {
     const bool is_dropped = entry.has_dropper() && (entry.dropper.gxid == get_own_gxid() ||
                                                     entry.dropper.undecided_gxid == kInvalidGxid);
     return entry.key.kind == key.kind && !is_dropped;
@@ -90,8 +115,8 @@ void check_snapshot_count(const RetainedSnapshotList& entries, const SnapshotKey
 // Precondition: the transaction has locked `keys`.
 void drop_entries(std::span<const SnapshotKey> keys) {
   const CommandStamp stamp = make_command_stamp();
-  update_retained_snapshots([&](RetainedSnapshotList& entries) {
-    for (RetainedSnapshot& entry : entries) {
+  update_retained_snapshots([&](SnapshotEntries& entries) {
+    for (SnapshotEntry& entry : entries) {
       if (!entry.has_dropper() && std::ranges::find(keys, entry.key) != keys.end())
         entry.dropper = stamp;
     }
@@ -113,15 +138,16 @@ SnapshotKey make_named_snapshot_key(std::string_view name) {
 void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot) {
   if (lock_current_entry(key))
     throw_error(kDuplicateObject, "snapshot \"{}\" already exists", key.name);
-  const RetainedSnapshot entry{.key = key,
-                               .snapshot = make_lookup_context(snapshot).snapshot,
-                               .owner_oid = GetUserId(),
-                               .creation_time = GetCurrentTimestamp(),
-                               .creator = make_command_stamp()};
-  update_retained_snapshots([&](RetainedSnapshotList& entries) {
+  const SnapshotEntry entry{.key = key,
+                            .snapshot = make_lookup_context(snapshot).snapshot,
+                            .owner_oid = GetUserId(),
+                            .creation_time = GetCurrentTimestamp(),
+                            .creator = make_command_stamp()};
+  const InheritanceLinks links = read_inheritance(snapshot);
+  update_retained_snapshots([&](SnapshotEntries& entries) {
     hit_fault_point("snapshot_before_registration");
     check_snapshot_count(entries, key);
-    entries.push_back(entry);
+    append_entry(entries, entry, links);
   });
   // The dispatcher sets this flag before it reads the list, so it either has seen `entry`, or has
   // kept `snapshot` covered for the session until now, or the flag is set.
@@ -136,17 +162,17 @@ void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot) {
 }
 
 void drop_retained_snapshot(const SnapshotKey& key,
-                            absl::FunctionRef<void(const RetainedSnapshot&)> check_entry) {
-  const std::optional<RetainedSnapshot> entry = lock_current_entry(key);
+                            absl::FunctionRef<void(const SnapshotEntry&)> check_entry) {
+  const std::optional<SnapshotEntry> entry = lock_current_entry(key);
   if (!entry) throw_undefined_snapshot(key.name);
   check_entry(*entry);
   drop_entries({&key, 1});
 }
 
 void drop_database_snapshots(Oid database_oid) {
-  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
   std::vector<SnapshotKey> keys;
-  for (const RetainedSnapshot& entry : *entries) {
+  for (const SnapshotEntry& entry : *entries) {
     if (entry.key.database_oid != database_oid) continue;
     lock_snapshot_key(entry.key);
     keys.push_back(entry.key);
@@ -154,28 +180,29 @@ void drop_database_snapshots(Oid database_oid) {
   if (!keys.empty()) drop_entries(keys);
 }
 
-std::optional<DistributedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader) {
+std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader) {
   const TransactionContext context = make_lookup_context(reader);
-  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
-  for (const RetainedSnapshot& entry : *entries) {
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
+  for (const SnapshotEntry& entry : *entries) {
     if (entry.key != key || !entry.is_visible(context)) continue;
     pin_retained_snapshot(entry);
-    return entry.snapshot;
+    return RetainedSnapshot{entry.snapshot,
+                            decode_inheritance({entries->data(), &entry + 1}, key.database_oid)};
   }
   return std::nullopt;
 }
 
-DistributedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader) {
-  std::optional<DistributedSnapshot> snapshot =
+RetainedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader) {
+  std::optional<RetainedSnapshot> snapshot =
       find_retained_snapshot(make_named_snapshot_key(name), reader);
   if (!snapshot) throw_undefined_snapshot(name);
   return std::move(*snapshot);
 }
 
-RetainedSnapshotList list_retained_snapshots(SnapshotKind kind, Snapshot reader) {
+SnapshotEntries list_retained_snapshots(SnapshotKind kind, Snapshot reader) {
   const TransactionContext context = make_lookup_context(reader);
-  RetainedSnapshotList entries = *read_retained_snapshots();
-  std::erase_if(entries, [&](const RetainedSnapshot& entry) {
+  SnapshotEntries entries = *read_retained_snapshots();
+  std::erase_if(entries, [&](const SnapshotEntry& entry) {
     return entry.key.database_oid != MyDatabaseId || entry.key.kind != kind ||
            !entry.is_visible(context);
   });

@@ -19,6 +19,13 @@ namespace mpp {
 // Of each SnapshotKind, in all databases together.
 inline constexpr size_t kMaxRetainedSnapshotCount = 1000;
 
+struct RetainedSnapshot {
+  DistributedSnapshot snapshot;
+  // The content of pg_inherits in `snapshot`, without indexes and pending detachments. The catalog
+  // itself keeps no history.
+  InheritanceLinks inheritance;
+};
+
 // Returns the key of a user's snapshot in the current database. Throws if `name` is empty or too
 // long.
 SnapshotKey make_named_snapshot_key(std::string_view name);
@@ -32,19 +39,19 @@ void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot);
 // the drop; it runs without the list's lock.
 void drop_retained_snapshot(
     const SnapshotKey& key,
-    absl::FunctionRef<void(const RetainedSnapshot&)> check_entry = [](const RetainedSnapshot&) {});
+    absl::FunctionRef<void(const SnapshotEntry&)> check_entry = [](const SnapshotEntry&) {});
 
 // Drops the snapshots of every kind.
 void drop_database_snapshots(Oid database_oid);
 
 // Returns the snapshot that `key` names for `reader`, which must be active or registered. The
 // result stays covered until the current transaction ends, or the current subtransaction aborts.
-std::optional<DistributedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader);
+std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader);
 
 // As find_retained_snapshot(), for a user's snapshot. Throws kUndefinedObject if there is none.
-DistributedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader);
+RetainedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader);
 
 // Returns the entries of the current database that `reader` sees.
-RetainedSnapshotList list_retained_snapshots(SnapshotKind kind, Snapshot reader);
+SnapshotEntries list_retained_snapshots(SnapshotKind kind, Snapshot reader);
 
 }  // namespace mpp

@@ -50,14 +50,14 @@ void check_own_writes(const char* name) {
   });
 }
 
-void check_owner(const RetainedSnapshot& entry) {
+void check_owner(const SnapshotEntry& entry) {
   if (!call_postgres([&] { return has_privs_of_role(GetUserId(), entry.owner_oid); }))
     throw_error(sqlstate::kInsufficientPrivilege, "must be owner of snapshot \"{}\"",
                 entry.key.name);
 }
 
 void write_named_snapshots(RowWriter write_row) {
-  for (const RetainedSnapshot& entry :
+  for (const SnapshotEntry& entry :
        list_retained_snapshots(SnapshotKind::kNamed, GetActiveSnapshot())) {
     write_row({make_text(entry.key.name), ObjectIdGetDatum(entry.owner_oid),
                make_timestamp(entry.creation_time), make_snapshot_text(entry.snapshot)});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
+#include <set>
 
 #include "common/fault_point.h"
 #include "coordinator/cluster/shared/gxid.h"
@@ -20,7 +22,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-using SharedList = SharedMessage<RetainedSnapshotList>;
+using SharedList = SharedMessage<SnapshotEntries>;
 
 constexpr uint32_t kFormatVersion = 1;
 
@@ -44,7 +46,7 @@ LOCKTAG make_lock_tag(LockKind kind, std::string_view identity = {}) {
 }
 
 // A hash collision only delays the removal of an entry.
-LOCKTAG make_pin_tag(const RetainedSnapshot& entry) {
+LOCKTAG make_pin_tag(const SnapshotEntry& entry) {
   return make_lock_tag(LockKind::kPin, serialize(entry.snapshot));
 }
 
@@ -72,15 +74,15 @@ Header read_header() {
   return header;
 }
 
-RetainedSnapshotList read_file() {
+SnapshotEntries read_file() {
   const PayloadLocation payload = read_header().payload;
   if (payload.first_block == 0) return {};
-  return deserialize<RetainedSnapshotList>(read_payload(kSnapshotFileNumber, payload),
-                                           sqlstate::kDataCorrupted);
+  return deserialize<SnapshotEntries>(read_payload(kSnapshotFileNumber, payload),
+                                      sqlstate::kDataCorrupted);
 }
 
-// A drop leaves the byte count unchanged, so it never exceeds the limit.
-void write_file(const RetainedSnapshotList& entries) {
+// Only a new entry increases the byte count, so a drop or removal never exceeds the limit.
+void write_file(const SnapshotEntries& entries) {
   const std::string bytes = serialize(entries);
   if (bytes.size() > SharedList::kCapacity) {
     throw Error(sqlstate::kProgramLimitExceeded,
@@ -98,6 +100,26 @@ void write_file(const RetainedSnapshotList& entries) {
   write_block(kSnapshotFileNumber, 0, serialize(Header{kFormatVersion, payload}));
 }
 
+InheritanceLinks compute_symmetric_difference(const InheritanceLinks& left,
+                                              const InheritanceLinks& right) {
+  InheritanceLinks difference;
+  std::ranges::set_symmetric_difference(left, right, std::back_inserter(difference));
+  return difference;
+}
+
+// The delta of an erased entry moves into the next entry of its database.
+void erase_entries(SnapshotEntries& entries,
+                   absl::FunctionRef<bool(const SnapshotEntry&)> is_erased) {
+  std::map<Oid, InheritanceLinks> erased_deltas;
+  for (SnapshotEntry& entry : std::exchange(entries, {})) {
+    InheritanceLinks& delta = erased_deltas[entry.key.database_oid];
+    delta = compute_symmetric_difference(delta, entry.inheritance_delta);
+    if (is_erased(entry)) continue;
+    entry.inheritance_delta = std::exchange(delta, {});
+    entries.push_back(std::move(entry));
+  }
+}
+
 Outcome find_command_outcome(const CommandStamp& stamp) {
   if (stamp.gxid == kInvalidGxid) return Outcome::kAborted;
   return stamp.undecided_gxid == kInvalidGxid ? Outcome::kCommitted
@@ -106,28 +128,28 @@ Outcome find_command_outcome(const CommandStamp& stamp) {
 
 // A status is unknown only if pg_xact was truncated without the hold of status_hold.cc. The
 // snapshot is then kept.
-void record_outcomes(RetainedSnapshotList& entries) {
+void record_outcomes(SnapshotEntries& entries) {
   const auto record_outcome = [](CommandStamp& stamp, Outcome default_outcome) {
     Outcome outcome = find_command_outcome(stamp);
     if (outcome == Outcome::kUnknown) outcome = default_outcome;
     if (outcome == Outcome::kCommitted) stamp.undecided_gxid = kInvalidGxid;
     if (outcome == Outcome::kAborted) stamp = {};
   };
-  for (RetainedSnapshot& entry : entries) {
+  for (SnapshotEntry& entry : entries) {
     record_outcome(entry.creator, Outcome::kCommitted);
     record_outcome(entry.dropper, Outcome::kAborted);
   }
-  std::erase_if(entries, [](const auto& entry) { return entry.creator.gxid == kInvalidGxid; });
+  erase_entries(entries, [](const auto& entry) { return entry.creator.gxid == kInvalidGxid; });
 }
 
 // Returns false if `is_conditional` is true and another process has the lock. After an exception,
 // the abort of the transaction or subtransaction releases the lock.
-bool update_list(bool is_conditional, absl::FunctionRef<void(RetainedSnapshotList&)> update) {
+bool update_list(bool is_conditional, absl::FunctionRef<void(SnapshotEntries&)> update) {
   const LOCKTAG tag = make_lock_tag(LockKind::kList);
   if (!acquire_lock(tag, ExclusiveLock, is_conditional)) return false;
   if (shared_list->get_version() == 0) shared_list->write_value(read_file());
-  const std::shared_ptr<const RetainedSnapshotList> old_entries = read_retained_snapshots();
-  RetainedSnapshotList entries = *old_entries;
+  const std::shared_ptr<const SnapshotEntries> old_entries = read_retained_snapshots();
+  SnapshotEntries entries = *old_entries;
   record_outcomes(entries);
   update(entries);
   if (entries != *old_entries) {
@@ -140,7 +162,7 @@ bool update_list(bool is_conditional, absl::FunctionRef<void(RetainedSnapshotLis
 
 // Precondition: record_outcomes() has processed `entry`. A transaction that the floor shows as
 // finished is in flushed and replicated WAL, so no crash or promotion undoes the drop.
-bool is_removable(const RetainedSnapshot& entry, const LiveSnapshots& sessions) {
+bool is_removable(const SnapshotEntry& entry, const LiveSnapshots& sessions) {
   const auto sees_entry = [&](const DistributedSnapshot& reader) {
     return reader.is_finished(entry.creator.gxid) && !reader.is_finished(entry.dropper.gxid);
   };
@@ -163,18 +185,35 @@ bool CommandStamp::is_visible(const TransactionContext& reader) const {
   return reader.snapshot.is_finished(gxid) && find_command_outcome(*this) == Outcome::kCommitted;
 }
 
-std::shared_ptr<const RetainedSnapshotList> read_retained_snapshots() {
-  static std::shared_ptr<const RetainedSnapshotList> cached_entries;
+InheritanceLinks decode_inheritance(std::span<const SnapshotEntry> entries, Oid database_oid) {
+  std::set<std::pair<Oid, Oid>> links;
+  for (const SnapshotEntry& entry : entries) {
+    if (entry.key.database_oid != database_oid) continue;
+    for (const auto& link : entry.inheritance_delta) {
+      if (!links.insert(link).second) links.erase(link);
+    }
+  }
+  return {links.begin(), links.end()};
+}
+
+void append_entry(SnapshotEntries& entries, SnapshotEntry entry, const InheritanceLinks& links) {
+  entry.inheritance_delta =
+      compute_symmetric_difference(links, decode_inheritance(entries, entry.key.database_oid));
+  entries.push_back(std::move(entry));
+}
+
+std::shared_ptr<const SnapshotEntries> read_retained_snapshots() {
+  static std::shared_ptr<const SnapshotEntries> cached_entries;
   static uint64_t cached_version = 0;
-  if (shared_list->get_version() == 0) update_list(false, [](RetainedSnapshotList&) {});
+  if (shared_list->get_version() == 0) update_list(false, [](SnapshotEntries&) {});
   if (const uint64_t version = shared_list->get_version(); version != cached_version) {
-    cached_entries = std::make_shared<RetainedSnapshotList>(shared_list->read_value());
+    cached_entries = std::make_shared<SnapshotEntries>(shared_list->read_value());
     cached_version = version;
   }
   return cached_entries;
 }
 
-void update_retained_snapshots(absl::FunctionRef<void(RetainedSnapshotList&)> update) {
+void update_retained_snapshots(absl::FunctionRef<void(SnapshotEntries&)> update) {
   update_list(false, update);
 }
 
@@ -182,24 +221,24 @@ void lock_snapshot_key(const SnapshotKey& key) {
   acquire_lock(make_lock_tag(LockKind::kKey, serialize(key)), ExclusiveLock);
 }
 
-void pin_retained_snapshot(const RetainedSnapshot& entry) {
+void pin_retained_snapshot(const SnapshotEntry& entry) {
   acquire_lock(make_pin_tag(entry), ShareLock);
 }
 
 std::vector<DistributedSnapshot> collect_retained_snapshots(const LiveSnapshots& sessions) {
-  update_list(true, [&](RetainedSnapshotList& entries) {
-    std::erase_if(entries, [&](const auto& entry) { return is_removable(entry, sessions); });
+  update_list(true, [&](SnapshotEntries& entries) {
+    erase_entries(entries, [&](const auto& entry) { return is_removable(entry, sessions); });
   });
-  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
   std::vector<DistributedSnapshot> snapshots;
-  for (const RetainedSnapshot& entry : *entries) snapshots.push_back(entry.snapshot);
+  for (const SnapshotEntry& entry : *entries) snapshots.push_back(entry.snapshot);
   return snapshots;
 }
 
 Gxid find_oldest_undecided_stamp() {
-  const std::shared_ptr<const RetainedSnapshotList> entries = read_retained_snapshots();
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
   Gxid oldest_gxid = UINT64_MAX;
-  for (const RetainedSnapshot& entry : *entries) {
+  for (const SnapshotEntry& entry : *entries) {
     for (const CommandStamp& stamp : {entry.creator, entry.dropper}) {
       if (stamp.undecided_gxid != kInvalidGxid) oldest_gxid = std::min(oldest_gxid, stamp.gxid);
     }

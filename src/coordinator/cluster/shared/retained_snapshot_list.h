@@ -8,7 +8,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "postgres/server.h"
@@ -42,9 +44,15 @@ struct CommandStamp {
   bool operator==(const CommandStamp&) const = default;
 };
 
-struct RetainedSnapshot {
+// Pairs of a child table and its parent, in ascending order.
+using InheritanceLinks = std::vector<std::pair<Oid, Oid>>;
+
+struct SnapshotEntry {
   SnapshotKey key;
   DistributedSnapshot snapshot;
+  // The symmetric difference between the snapshot's links and those of the previous entry of its
+  // database. A database can have thousands of partitions, of which few change.
+  InheritanceLinks inheritance_delta;
   Oid owner_oid = InvalidOid;
   // A TimestampTz.
   int64_t creation_time = 0;
@@ -56,27 +64,32 @@ struct RetainedSnapshot {
   }
   // The dropper may still be running.
   [[nodiscard]] bool has_dropper() const { return dropper.gxid != kInvalidGxid; }
-  bool operator==(const RetainedSnapshot&) const = default;
+  bool operator==(const SnapshotEntry&) const = default;
 };
 
 // In the order of creation.
-using RetainedSnapshotList = std::vector<RetainedSnapshot>;
+using SnapshotEntries = std::vector<SnapshotEntry>;
+
+// Returns the links of the last element of `entries` that belongs to the database.
+InheritanceLinks decode_inheritance(std::span<const SnapshotEntry> entries, Oid database_oid);
+// Appends `entry` with the delta for `links`.
+void append_entry(SnapshotEntries& entries, SnapshotEntry entry, const InheritanceLinks& links);
 
 // Returns all entries, including uncommitted and dropped ones. The first call after a server start
 // loads the file; later calls wait for no other process.
-std::shared_ptr<const RetainedSnapshotList> read_retained_snapshots();
+std::shared_ptr<const SnapshotEntries> read_retained_snapshots();
 
 // Calls `update` under the list's lock, and logs its changes without flushing them. The argument of
 // `update` has no stamp of a command that is known to have aborted. The calling session must hold
 // the snapshot of each entry that it adds (snapshot_registry.h).
-void update_retained_snapshots(absl::FunctionRef<void(RetainedSnapshotList&)> update);
+void update_retained_snapshots(absl::FunctionRef<void(SnapshotEntries&)> update);
 
 // Makes other transactions that call this with `key` wait for the end of the current one.
 void lock_snapshot_key(const SnapshotKey& key);
 
 // Keeps `entry` listed until the current transaction ends, without delaying its dropper.
 // Precondition: `entry` is visible to a snapshot that the session holds.
-void pin_retained_snapshot(const RetainedSnapshot& entry);
+void pin_retained_snapshot(const SnapshotEntry& entry);
 
 // For the dispatcher. Removes the dropped entries that are neither pinned nor visible to one of
 // `sessions`, and returns the snapshots of the others. Removes none while a session has the list's
