@@ -4,6 +4,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/window_order.h"
 
 namespace mpp {
 namespace {
@@ -89,9 +90,15 @@ RowOrder define_loop_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId
   std::vector<SortKey> keys;
   if (const auto* sort = get_operator<SortOperator>(node)) {
     keys = sort->keys;
-  } else if (const auto* window = get_operator<WindowOperator>(node)) {
+  } else if (auto* window = get_operator<WindowOperator>(node)) {
     for (const ColumnId key : window->partition_keys) keys.push_back({key});
     append_keys(keys, window->order_keys);
+    if (has_positional_function(*window)) {
+      // Equal input rows get different results, which must leave in the window's own order.
+      append_keys(keys, define_total_order(plan, node.children[0], columns).keys);
+      append_keys(keys, {{add_row_number(plan, *window)}});
+      return {std::move(keys), true};
+    }
   } else if (!get_operator<FilterOperator>(node) && !get_operator<ProjectOperator>(node)) {
     return {};
   }

@@ -25,10 +25,6 @@ bool is_positional(const WindowOperator& window, const WindowFunction& function)
   return window.frame_unit == FrameUnit::kRows && !has_whole_partition_frame(window);
 }
 
-bool has_positional_function(const WindowOperator& window) {
-  return std::ranges::any_of(window.functions, std::bind_front(is_positional, std::cref(window)));
-}
-
 // Returns whether the function's result depends on which rows are peers.
 bool reads_peers(const WindowOperator& window, const WindowFunction& function) {
   using enum WindowFunctionKind;
@@ -41,14 +37,6 @@ bool reads_peers(const WindowOperator& window, const WindowFunction& function) {
                                window.frame_end.kind != FrameBoundKind::kPreceding;
   return window.frame_unit != FrameUnit::kRows && !has_whole_partition_frame(window) &&
          !reads_first_row;
-}
-
-ColumnId add_row_number(QueryPlan& plan, WindowOperator& window) {
-  const auto existing =
-      std::ranges::find(window.functions, WindowFunctionKind::kRowNumber, &WindowFunction::kind);
-  if (existing != window.functions.end()) return existing->column_id;
-  window.functions.push_back({plan.add_column(kInt64Type), WindowFunctionKind::kRowNumber});
-  return window.functions.back().column_id;
 }
 
 // Returns the order in which PostgreSQL emits the rows of `window`. Merging the partitions of all
@@ -70,6 +58,18 @@ std::vector<SortKey> define_window_order(QueryPlan& plan, WindowOperator& window
 }
 
 }  // namespace
+
+bool has_positional_function(const WindowOperator& window) {
+  return std::ranges::any_of(window.functions, std::bind_front(is_positional, std::cref(window)));
+}
+
+ColumnId add_row_number(QueryPlan& plan, WindowOperator& window) {
+  const auto existing =
+      std::ranges::find(window.functions, WindowFunctionKind::kRowNumber, &WindowFunction::kind);
+  if (existing != window.functions.end()) return existing->column_id;
+  window.functions.push_back({plan.add_column(kInt64Type), WindowFunctionKind::kRowNumber});
+  return window.functions.back().column_id;
+}
 
 void sort_window_clauses(std::vector<WindowClause*>& clauses) {
   std::ranges::stable_sort(clauses, std::greater(), [](const WindowClause* clause) {
@@ -105,9 +105,9 @@ std::vector<SortKey> WindowSequence::find_peer_order(const WindowOperator& windo
 void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_last) {
   const bool is_first = std::exchange(is_first_, false);
   std::vector<SortKey> peer_order = find_peer_order(window);
-  if (!tie_columns_.empty() && has_positional_function(window)) {
+  if (tie_columns_ && has_positional_function(window)) {
     if (peer_order.empty()) peer_order = window.order_keys;
-    append_repeatable_order(plan_, node, tie_columns_, peer_order);
+    append_repeatable_order(plan_, node, *tie_columns_, peer_order);
   }
   if (peer_order.empty() || peer_order == window.order_keys) {
     return add_operator(node, std::move(window), is_last);

@@ -9,6 +9,12 @@
 
 namespace mpp {
 
+// Returns whether the result of a function of `window` depends on the order among peers.
+bool has_positional_function(const WindowOperator& window);
+
+// Returns the column of the row_number() of `window`, and adds that function if it is missing.
+ColumnId add_row_number(QueryPlan& plan, WindowOperator& window);
+
 // Sorts `clauses` into the order in which PostgreSQL evaluates them.
 void sort_window_clauses(std::vector<WindowClause*>& clauses);
 
@@ -34,7 +40,7 @@ class WindowSequence {
   std::vector<SortKey> full_order_;
   const bool has_limit_;
   bool is_first_ = true;
-  std::vector<ColumnId> tie_columns_;
+  std::optional<std::vector<ColumnId>> tie_columns_;
 };
 
 }  // namespace mpp
