@@ -145,3 +145,104 @@ def test_matches_keep_the_order_of_a_lateral_subquery(oracle, limit):
         oracle.assert_same_result(
             f"SELECT e.id FROM (TABLE accounts ORDER BY id DESC) a{join}", is_ordered=True
         )
+
+
+@pytest.fixture
+def shipments(oracle):
+    oracle.execute(
+        """
+        CREATE TABLE shipments AS
+            SELECT id, id % 3 AS region_id, id % 4 AS carrier_id, md5(id::text) AS note
+            FROM generate_series(1, 30000) id;
+        CREATE TABLE carriers AS SELECT generate_series(0, 3) AS carrier_key;
+        ANALYZE shipments, carriers;
+        -- Only the coordinator runs a volatile function.
+        CREATE FUNCTION format_note(note text) RETURNS text LANGUAGE plpgsql
+            AS 'BEGIN RETURN upper(note); END';
+        SET work_mem = '64kB';
+        """
+    )
+    return oracle
+
+
+SORTED_SHIPMENTS = "SELECT * FROM shipments ORDER BY carrier_id, id DESC"
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        SORTED_SHIPMENTS,
+        f"SELECT * FROM ({SORTED_SHIPMENTS}) sorted WHERE id % 5 > 0",
+        "SELECT * FROM shipments WHERE region_id = 1 ORDER BY region_id, carrier_id, id DESC",
+        "SELECT shipments.* FROM shipments JOIN carriers ON carrier_key = carrier_id"
+        " ORDER BY carrier_key, id DESC",
+        "SELECT id % 2 AS carrier_id, id, format_note(note) note FROM shipments ORDER BY 1, 2 DESC",
+        "SELECT carrier_id, rank() OVER (ORDER BY carrier_id, id DESC) AS id, note FROM shipments",
+    ],
+    ids=["columns", "nested", "constant_key", "join_key", "expression", "window"],
+)
+def test_spilled_sort_keeps_the_order_of_a_subquery(shipments, source):
+    for query in [
+        "SELECT DISTINCT ON (carrier_id) id, format_note(note) FROM ({}) s",
+        "SELECT DISTINCT ON (carrier_id) id FROM ({}) s ORDER BY carrier_id",
+        "SELECT md5(array_agg(id)::text), percentile_disc(0.5) WITHIN GROUP (ORDER BY note)"
+        " FROM ({}) s GROUP BY carrier_id",
+    ]:
+        shipments.assert_same_result(query.format(source))
+
+
+def test_grouping_by_another_key_keeps_the_order_of_a_subquery(oracle):
+    oracle.execute(
+        """CREATE TABLE orders AS SELECT id, id % 4 AS customer_id FROM generate_series(1, 60) id;
+           ANALYZE orders"""
+    )
+    oracle.assert_same_result(
+        """SELECT customer_id, string_agg(id::text, ',')
+           FROM (SELECT * FROM orders ORDER BY id) sorted GROUP BY customer_id ORDER BY 1""",
+        is_ordered=True,
+    )
+
+
+@pytest.mark.parametrize("volatility", ["STABLE", "VOLATILE"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sum(amount) OVER (ORDER BY day ROWS UNBOUNDED PRECEDING) FROM charges"
+        " ORDER BY day LIMIT 3",
+        "SELECT sum(amount) OVER (PARTITION BY day / 7 ORDER BY day ROWS UNBOUNDED PRECEDING)"
+        " FROM charges ORDER BY day / 7, day",
+        "SELECT sum(amount) OVER (PARTITION BY day / 7 ORDER BY day ROWS UNBOUNDED PRECEDING)"
+        " FROM charges ORDER BY day / 7, day LIMIT 150",
+        "SELECT row_number() OVER () FROM charges LIMIT 366",
+        "SELECT -row_number() OVER () FROM charges OFFSET 29000",
+        "SELECT count(*) OVER () - row_number() OVER (ORDER BY day) FROM charges",
+        "SELECT -n FROM (SELECT row_number() OVER (ORDER BY day) n FROM charges) s LIMIT 7",
+    ],
+)
+def test_function_returns_peers_in_the_order_of_their_window(oracle, query, volatility):
+    oracle.execute(
+        f"""CREATE TABLE charges (id int, day int, amount int) PARTITION BY RANGE (day);
+            CREATE TABLE charges_1 PARTITION OF charges FOR VALUES FROM (0) TO (100);
+            CREATE TABLE charges_2 PARTITION OF charges FOR VALUES FROM (100) TO (300);
+            INSERT INTO charges SELECT n, n / 100, -10 FROM generate_series(0, 29999) n;
+            ANALYZE charges;
+            CREATE FUNCTION list_values() RETURNS SETOF bigint {volatility} LANGUAGE plpgsql
+                AS 'BEGIN RETURN QUERY {query}; END'"""
+    )
+    oracle.assert_same_result("SELECT * FROM list_values()", is_ordered=True)
+
+
+def test_stable_function_orders_groups_with_equal_keys_by_their_aggregates(connection):
+    # Each grouping set has one group whose keys are all NULL.
+    connection.execute(
+        """CREATE TABLE sales AS
+               SELECT id, nullif(id % 2, 0) AS a, nullif(id % 3, 0) AS b, nullif(id % 5, 0) AS c
+               FROM generate_series(1, 3000) id;
+           CREATE FUNCTION list_counts() RETURNS SETOF bigint STABLE LANGUAGE plpgsql AS $$ BEGIN
+               RETURN QUERY SELECT row_count FROM (
+                   SELECT a, b, c, count(*) AS row_count, row_number() OVER () AS position
+                   FROM sales GROUP BY GROUPING SETS (b, a, c, ())) s
+               WHERE coalesce(a, b, c) IS NULL ORDER BY position; END $$"""
+    )
+    [counts] = connection.execute("SELECT ARRAY(SELECT list_counts())").fetchone()
+    assert counts == [600, 1000, 1500, 3000]

@@ -121,6 +121,12 @@ Node* get_clause_expression(const SortGroupClause& clause, List* targets) {
 std::vector<ColumnId> list_read_columns(List* expressions, const Scope& scope) {
   std::vector<ColumnId> columns;
   visit_descendants(expressions, [&](Node* node, Index depth) {
+    for (const auto& [function, value] : scope.computed_values) {
+      if (function->type != node->type || !call_postgres([&] { return equal(function, node); })) {
+        continue;
+      }
+      visit_column_references(value, [&](ColumnId id) { append_unique(columns, id); });
+    }
     const auto* variable = as<Var>(node);
     if (!IsA(node, Var) || variable->varlevelsup != depth) return;
     const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, variable->varno - 1);
@@ -295,8 +301,9 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     bound_.has_value_order |= order != stated_order;
   }
   if (query.hasDistinctOn) {
-    // Without ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.
-    std::vector<SortKey> row_order = order.empty() ? scope.row_order : order;
+    // Among the ties of ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.
+    std::vector<SortKey> row_order = order;
+    append_keys(row_order, scope.row_order);
     std::erase_if(row_order,
                   [&](const SortKey& key) { return contains(distinct_keys, key.column_id); });
     for (ColumnId& key : distinct_keys) {

@@ -6,6 +6,7 @@
 #include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
+#include "coordinator/query/planning/stable_sorts.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/session_memory.h"
@@ -85,6 +86,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
     }
   }
   PlannedStmt* statement = run_postgres_planner(call, next_stage, split);
+  if (split.subplans != NIL) stabilize_sorts(statement);
   foreach_ptr(DistributedSubplan, subplan, split.subplans) {
     add_subplan_dependencies(statement, *subplan);
     statement->planTree->total_cost += estimate_subplan_cost(*subplan);
