@@ -32,7 +32,7 @@ std::vector<Endpoint> add_future_nodes(std::vector<Endpoint> nodes) {
 struct QueryDependencies {
   std::vector<TableRead> reads;
   // One entry per scan.
-  std::vector<StorageId> scanned_storage_ids;
+  std::vector<CaptureKey> scan_keys;
   // Indexed by data node: whether this node exchanges rows with it.
   std::vector<bool> is_peer;
 };
@@ -67,11 +67,13 @@ void collect_dependencies(const QueryPlan& plan, const PlanNode& node, NodeIndex
   }
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
   if (is_local && scan != nullptr) {
-    dependencies.scanned_storage_ids.push_back(scan->storage_id);
+    dependencies.scan_keys.push_back(scan->get_capture_key());
     const std::vector<ShardReplica> replicas = list_read_replicas(plan, *scan, node_index);
     for (const StorageId storage_id : list_storage_ids(*scan)) {
-      if (std::ranges::count(dependencies.reads, storage_id, &TableRead::storage_id) == 0) {
-        dependencies.reads.push_back({storage_id, replicas});
+      if (std::ranges::none_of(dependencies.reads, [&](const TableRead& read) {
+            return read.storage_id == storage_id && read.versions == scan->versions;
+          })) {
+        dependencies.reads.push_back({storage_id, replicas, scan->versions});
       }
     }
   }
@@ -262,7 +264,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     {
       const MutexLock lock(mutex_);
       is_peer_ = dependencies.is_peer;
-      scanned_storage_ids_ = std::move(dependencies.scanned_storage_ids);
+      scan_keys_ = std::move(dependencies.scan_keys);
       for (const auto& [node_index, error] : early_disconnects_) {
         if (is_peer_[node_index]) throw Error(error);
       }
@@ -298,8 +300,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   void create_runtime() MPP_REQUIRES(mutex_) {
     try {
       add_partitioned_tables(*plan_, tables_);
-      for (const StorageId storage_id : scanned_storage_ids_) {
-        const auto table = tables_.find(storage_id);
+      for (const CaptureKey& key : scan_keys_) {
+        const auto table = tables_.find(key);
         // The scan reports a missing table.
         if (table == tables_.end()) continue;
         row_group_count_ += table->second->get_totals().row_group_count;
@@ -356,7 +358,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   // Set once, under `mutex_`, before the query can finish.
   std::vector<bool> is_peer_;
   std::map<NodeIndex, Error> early_disconnects_ ABSL_GUARDED_BY(mutex_);
-  std::vector<StorageId> scanned_storage_ids_ ABSL_GUARDED_BY(mutex_);
+  std::vector<CaptureKey> scan_keys_ ABSL_GUARDED_BY(mutex_);
   uint64_t row_group_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_capture_done_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_cancelled_ ABSL_GUARDED_BY(mutex_) = false;

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -12,8 +11,6 @@
 #include "network/mesh.h"
 
 namespace mpp {
-
-using TableSnapshots = std::map<StorageId, std::shared_ptr<const TableSnapshot>>;
 
 // Captures the tables for a statement, first asking the coordinator for unknown outcomes. Does not
 // block. Calls `done` once, on any thread and possibly before it returns.

@@ -86,11 +86,11 @@ class QueryManagerTest : public testing::Test {
     for (int count = 1; count < 100'000; ++count) append_segment(*large, repeated);
     const auto empty = make_table({});
     for (const NodeIndex index : all_nodes_) {
-      const TableSnapshots tables = {{kUniform, uniform},
-                                     {kSkewed, index % 3 == 0 ? skewed : empty},
-                                     {kSparse, index == 1 ? sparse : empty},
-                                     {kLarge, large},
-                                     {kEmpty, empty}};
+      const TableSnapshots tables = {{{kUniform}, uniform},
+                                     {{kSkewed}, index % 3 == 0 ? skewed : empty},
+                                     {{kSparse}, index == 1 ? sparse : empty},
+                                     {{kLarge}, large},
+                                     {{kEmpty}, empty}};
       mesh_options.node_index = index;
       managers_.push_back(QueryManager::create(
           mesh_options, meshes_.emplace_back(*this, Address{index}),

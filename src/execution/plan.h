@@ -14,6 +14,7 @@
 #include "execution/expression.h"
 #include "execution/row_claim.h"
 #include "storage/schema.h"
+#include "storage/version_range.h"
 #include "transaction/snapshot.h"
 
 namespace mpp {
@@ -48,6 +49,9 @@ struct ScanOperator {
   bool emits_distinct_samples = false;
   // Empty, or the value of kPartitionOidColumn for each of `partition_storage_ids`.
   std::vector<uint32_t> partition_oids;
+  VersionRange versions;
+
+  [[nodiscard]] CaptureKey get_capture_key() const { return {storage_id, versions}; }
 };
 
 // No children. Constant rows.

@@ -60,7 +60,7 @@ struct QueryEnvironment {
   PostgresEvaluator* postgres_evaluator = nullptr;
   SessionSettings settings;
   bool is_timed = false;
-  std::map<StorageId, std::shared_ptr<const TableSnapshot>> tables;
+  TableSnapshots tables;
   std::vector<ExternalSource> external_sources;
   // Data nodes only.
   BufferRows buffer_rows;

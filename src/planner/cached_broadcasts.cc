@@ -31,7 +31,7 @@ std::optional<CacheableTable> describe_cacheable_table(const JoinGraph& graph,
   const auto* scan = std::get_if<ScanOperator>(&subplan.node.operation);
   if (scan == nullptr || !subplan.distribution.is_partitioned() || subplan.unique_keys.empty() ||
       relation.in_operands || !scan->partition_storage_ids.empty() || scan->sample_fraction < 1 ||
-      !std::ranges::all_of(scan->filters, is_movable_filter)) {
+      !scan->versions.is_current() || !std::ranges::all_of(scan->filters, is_movable_filter)) {
     return std::nullopt;
   }
   CacheableTable table{.rows = {subplan.domain_row_count}};

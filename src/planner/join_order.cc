@@ -157,9 +157,11 @@ class JoinOrderSearch {
                       choose_keys(step, side, distribution)};
       if (input.inputs[0] == nullptr) {
         const Subplan& subplan = graph_.relations[std::countr_zero(input.relations)].subplan;
-        const bool is_scan = std::holds_alternative<ScanOperator>(subplan.node.operation);
-        if (is_scan) result.max_row_count = subplan.domain_row_count;
-        result.is_cacheable = is_scan && subplan.domain_row_count <= kMaxCachedRowCount &&
+        const auto* scan = std::get_if<ScanOperator>(&subplan.node.operation);
+        // The size of a table does not bound its changes.
+        const bool is_table = scan != nullptr && !scan->versions.from_snapshot;
+        if (is_table) result.max_row_count = subplan.domain_row_count;
+        result.is_cacheable = is_table && subplan.domain_row_count <= kMaxCachedRowCount &&
                               subplan.is_unique_in(result.keys);
         const auto& table = cacheable_tables_[std::countr_zero(input.relations)];
         const auto is_computed = [&](const KeyPair& key) { return key.expressions[side]; };

@@ -67,6 +67,17 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
 
 }  // namespace
 
+void TableInfo::apply_version_range(const VersionRange& versions) {
+  // A guess. If it is too low, the row limits of the exchanges restart the query.
+  constexpr double kChangedFraction = 0.01;
+  constexpr double kMinChangedRowCount = 1000;
+  // A key may be newer than the rows, and an update changes two rows with the same key.
+  if (!versions.is_current()) unique_keys.clear();
+  if (!versions.from_snapshot) return;
+  column_statistics.clear();
+  row_count = std::max(row_count * kChangedFraction, kMinChangedRowCount);
+}
+
 QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   plan.node_count = input.node_count;
   const std::vector<ColumnId> expected_columns = plan.root.output_columns;

@@ -29,6 +29,9 @@ struct TableInfo {
   std::vector<std::vector<ColumnNumber>> unique_keys;
   double row_count = 0;
   std::map<ColumnNumber, ColumnStatistics> column_statistics;
+
+  // Turns the description of the table's current rows into that of `versions`.
+  void apply_version_range(const VersionRange& versions);
 };
 
 // Estimates from PostgreSQL's statistics.

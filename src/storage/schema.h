@@ -30,6 +30,8 @@ inline constexpr ColumnNumber kOriginColumn = -2;
 inline constexpr ColumnNumber kRowLocatorColumn = -3;
 // Not stored: a scan of several partitions returns the OID of the row's partition.
 inline constexpr ColumnNumber kPartitionOidColumn = -4;
+// Not stored: -1 for a row that a change scan returns as deleted, and 1 for any other row.
+inline constexpr ColumnNumber kChangeSignColumn = -5;
 
 using RowId = int64_t;
 // A shard of a table can use 350,000 row ids per second for 100 years.

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "storage/key_directory.h"
 #include "storage/segment_tree.h"
+#include "storage/version_range.h"
 
 namespace mpp {
 
@@ -12,6 +14,7 @@ namespace mpp {
 struct TableRead {
   StorageId storage_id = 0;
   std::vector<ShardReplica> replicas;
+  VersionRange versions;
 };
 
 // The rows of one table in one shard that one statement sees.
@@ -27,6 +30,8 @@ struct ShardSnapshot {
   uint64_t content_id = 0;
   // Only in the union of several partitions: the value of kPartitionOidColumn.
   uint32_t partition_oid = 0;
+  // The value of kChangeSignColumn. A change scan has one ShardSnapshot per shard and sign.
+  int8_t change_sign = 1;
 };
 
 // Exactly the rows of one table, in one or several shards, that one statement sees. Immutable.
@@ -39,5 +44,7 @@ struct TableSnapshot {
   // Two snapshots of a storage in this process with equal, non-zero ids have the same rows.
   uint64_t content_id = 0;
 };
+
+using TableSnapshots = std::map<CaptureKey, std::shared_ptr<const TableSnapshot>>;
 
 }  // namespace mpp

@@ -25,7 +25,10 @@ struct DistributedSnapshot {
     return xmax >= other.xmax &&
            std::ranges::none_of(running_gxids, [&](Gxid gxid) { return other.is_finished(gxid); });
   }
-  bool operator==(const DistributedSnapshot&) const = default;
+  // Every transaction below the result is finished.
+  [[nodiscard]] Gxid get_xmin() const { return running_gxids.empty() ? xmax : running_gxids[0]; }
+  // The order is that of map keys, and not that of time.
+  auto operator<=>(const DistributedSnapshot&) const = default;
 };
 
 // The snapshots with which a statement may still read: the elements of `snapshots`, and every

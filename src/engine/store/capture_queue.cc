@@ -28,7 +28,8 @@ bool CaptureQueue::try_capture(Capture& capture, std::set<Gxid>& requested) try 
   std::set<Gxid> gxids = store_.find_unknown_outcomes(capture.transaction, capture.reads);
   if (gxids.empty()) {
     for (const TableRead& read : capture.reads) {
-      capture.tables[read.storage_id] = store_.capture_table(capture.transaction, read);
+      capture.tables[{read.storage_id, read.versions}] =
+          store_.capture_table(capture.transaction, read);
     }
     return true;
   }

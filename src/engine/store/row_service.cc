@@ -116,7 +116,7 @@ void RowService::handle(const Requester& requester, ReadByKey request) {
   const auto serve = [this, requester, read](TableSnapshots tables,
                                              std::optional<ErrorInfo> error) {
     if (error) return replies_.send_reply(requester, std::move(*error));
-    const std::shared_ptr<const TableSnapshot>& table = tables.at(read->storage_id);
+    const std::shared_ptr<const TableSnapshot>& table = tables.at({read->storage_id});
     const bool is_inline = std::ranges::all_of(table->shards, [this](const ShardSnapshot& shard) {
       return inline_policy_.can_run_inline(
           shard.key_directories ? 1 : shard.segments.get_totals().segment_count);

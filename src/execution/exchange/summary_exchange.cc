@@ -150,8 +150,8 @@ class SummaryExchange::Operator final : public PhysicalOperator {
   void advance_bounds(const BoundsFilter& filter) {
     if (!finder_) {
       const QueryEnvironment& environment = slice_.query.environment;
-      const auto table =
-          environment.tables.find(std::get<ScanOperator>(filter.probe_scan->operation).storage_id);
+      const auto table = environment.tables.find(
+          std::get<ScanOperator>(filter.probe_scan->operation).get_capture_key());
       finder_.emplace(slice_.get_operator_context(*filter.probe_scan),
                       table == environment.tables.end() ? nullptr : table->second,
                       filter.probe_column_id, filter.max_probe_row_count);

@@ -52,7 +52,7 @@ class HashJoinTest : public testing::Test {
       const auto table = make_table(batches);
       table->content_id = content_id_;
       for (ShardSnapshot& shard : table->shards) shard.content_id = content_id_;
-      environment.tables[environment.external_sources.size()] = table;
+      environment.tables[{environment.external_sources.size()}] = table;
       environment.external_sources.emplace_back(
           [&batches, index = size_t{0}](Batch& batch) mutable {
             if (index < batches.size()) batch = batches[index];

@@ -26,12 +26,14 @@ class DefinitionWriter {
   const ScanOperator* write_subtree(const PlanNode& node) {
     writer_.write(static_cast<uint8_t>(node.operation.index()));
     if (const auto* scan = std::get_if<ScanOperator>(&node.operation)) {
-      writer_.write(std::pair(scan->storage_id, scan->columns.size()));
+      writer_.write(std::pair(scan->get_capture_key(), scan->columns.size()));
       for (const ScanColumn& column : scan->columns) {
         write_column(column.column_id);
         writer_.write(column.schema);
       }
-      return scan->sample_fraction >= 1 && write_expressions(scan->filters) ? scan : nullptr;
+      // The rows of a change scan have no content id.
+      const bool is_whole_table = scan->sample_fraction >= 1 && !scan->versions.from_snapshot;
+      return is_whole_table && write_expressions(scan->filters) ? scan : nullptr;
     }
     std::vector<Expression> expressions;
     if (const auto* filter = std::get_if<FilterOperator>(&node.operation)) {
@@ -125,7 +127,7 @@ std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& buil
   DefinitionWriter writer(key.definition);
   const ScanOperator* scan = writer.write_subtree(build_node);
   if (scan == nullptr || layout.join.right_keys.empty()) return std::nullopt;
-  const auto table = environment.tables.find(scan->storage_id);
+  const auto table = environment.tables.find(scan->get_capture_key());
   if (table == environment.tables.end() || table->second->content_id == 0) return std::nullopt;
   if (table->second->get_totals().row_count > kMaxDimensionRowCount) return std::nullopt;
   // Any change gives its shard a content id above all others.
@@ -148,7 +150,7 @@ bool JoinTableCache::is_cacheable(const PlanNode& build_node) {
 
 uint64_t JoinTableCache::find_fingerprint(const ScanOperator& scan,
                                           const QueryEnvironment& environment) {
-  const auto table = environment.tables.find(scan.storage_id);
+  const auto table = environment.tables.find(scan.get_capture_key());
   if (table == environment.tables.end() || environment.join_table_cache == nullptr ||
       std::ranges::count(table->second->shards, 0, &ShardSnapshot::content_id) > 0) {
     return 0;

@@ -73,10 +73,10 @@ class TableScan final : public PhysicalOperator {
  public:
   TableScan(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
       : context_(slice.get_operator_context(node)) {
-    const StorageId storage_id = std::get<ScanOperator>(node.operation).storage_id;
-    const auto table = slice.query.environment.tables.find(storage_id);
+    const CaptureKey key = std::get<ScanOperator>(node.operation).get_capture_key();
+    const auto table = slice.query.environment.tables.find(key);
     if (table == slice.query.environment.tables.end()) {
-      throw_error(sqlstate::kInternalError, "storage {} was not captured", storage_id);
+      throw_error(sqlstate::kInternalError, "storage {} was not captured", key.storage_id);
     }
     std::vector<ColumnId> columns;
     add_columns(columns, requirements.columns);

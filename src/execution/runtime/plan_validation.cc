@@ -350,7 +350,8 @@ class NodeValidator {
         exchange.caching == BroadcastCaching::kNone ||
             (exchange.caching <= BroadcastCaching::kRead &&
              exchange.kind == ExchangeKind::kBroadcast && exchange.senders == exchange.receivers &&
-             scan != nullptr && scan->filters.empty() && scan->sample_fraction >= 1),
+             scan != nullptr && scan->filters.empty() && scan->sample_fraction >= 1 &&
+             scan->versions.is_current()),
         "a cached exchange is not the broadcast of a whole table among its nodes");
     const auto* sort = std::get_if<SortOperator>(&node_.children[0].operation);
     require(exchange.merge_keys.empty() || (sort != nullptr && sort->keys == exchange.merge_keys &&

@@ -13,6 +13,6 @@ inline std::span<const StorageId> list_storage_ids(const ScanOperator& scan) {
 }
 
 // Adds the union of the partitions of each such scan to `tables`, if they were captured.
-void add_partitioned_tables(const QueryPlan& plan, decltype(QueryEnvironment::tables)& tables);
+void add_partitioned_tables(const QueryPlan& plan, TableSnapshots& tables);
 
 }  // namespace mpp

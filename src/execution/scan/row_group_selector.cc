@@ -24,6 +24,26 @@ std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t 
   return positions;
 }
 
+// Returns the visible positions if they are so few that filtering whole row groups would cost more.
+std::optional<std::vector<uint32_t>> list_sparse_positions(const VisibleSegment& segment) {
+  constexpr uint32_t kMinRowsPerPosition = 32;
+  if (!segment.deleted_positions) return std::nullopt;
+  const uint64_t visible_count = segment.row_count - segment.deleted_positions->cardinality();
+  if (visible_count > segment.row_count / kMinRowsPerPosition) return std::nullopt;
+  roaring::Roaring visible_positions = *segment.deleted_positions;
+  visible_positions.flip(0, segment.row_count);
+  std::vector<uint32_t> positions(visible_count);
+  visible_positions.toUint32Array(positions.data());
+  return positions;
+}
+
+bool is_group_hidden(const VisibleSegment& segment, uint32_t group_index) {
+  const uint32_t first_position = group_index * kRowGroupRowCount;
+  return segment.deleted_positions &&
+         segment.deleted_positions->containsRange(
+             first_position, std::min(first_position + kRowGroupRowCount, segment.row_count));
+}
+
 std::deque<TopRowsThreshold> make_thresholds(const ScanOperator& scan,
                                              std::span<const TopRowsRequirement> top_rows) {
   std::deque<TopRowsThreshold> thresholds;
@@ -146,7 +166,7 @@ bool RowGroupSelector::begin_segment() {
   load_directories();
   CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
   if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
-  cursor_.set_segment(*segment_->visible, segment_->partition_oid, access);
+  cursor_.set_segment(*segment_->visible, *segment_->shard, access);
   // The filters that evaluate a dictionary begin last, because that work is wasted if the bounds of
   // another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
@@ -164,6 +184,9 @@ bool RowGroupSelector::begin_segment() {
                     hash_integer(segment_->visible->segment_id) + segment_->visible->shard_id);
   } else {
     look_up_candidates();
+    if (!candidate_positions_ && state_.scan.versions.from_snapshot) {
+      candidate_positions_ = list_sparse_positions(*segment_->visible);
+    }
   }
   if (!candidate_positions_) segment_->visible->segment->count_scan();
   return !candidate_positions_ || !candidate_positions_->empty();
@@ -191,6 +214,9 @@ bool RowGroupSelector::is_group_pruned(uint32_t group_index) {
         std::ranges::equal_range(*candidate_positions_, group_index, {},
                                  [](uint32_t position) { return position / kRowGroupRowCount; });
     if (group_candidates_.empty()) return true;
+  } else if (!state_.scan.versions.is_current() &&
+             is_group_hidden(*segment_->visible, group_index)) {
+    return true;
   }
   undecided_filters_.clear();
   for (const std::unique_ptr<ScanFilter>& filter : filters_) {

@@ -4,9 +4,9 @@
 
 namespace mpp {
 
-void SegmentCursor::set_segment(const VisibleSegment& visible, uint32_t partition_oid,
+void SegmentCursor::set_segment(const VisibleSegment& visible, const ShardSnapshot& shard,
                                 CacheAccess access) {
-  partition_oid_ = partition_oid;
+  shard_ = &shard;
   shard_id_ = visible.shard_id;
   segment_ = visible.segment.get();
   row_count_ = visible.row_count;
@@ -27,11 +27,15 @@ void SegmentCursor::read_group(size_t column_index, uint32_t group_index,
     column->read_group(group_index, selection, collector);
   } else if (schema.column_number == kRowLocatorColumn) {
     read_row_locators(group_index, selection, collector);
-  } else if (schema.column_number == kPartitionOidColumn) {
+  } else if (schema.column_number == kPartitionOidColumn ||
+             schema.column_number == kChangeSignColumn) {
+    const int64_t value = schema.column_number == kChangeSignColumn
+                              ? int64_t{shard_->change_sign}
+                              : int64_t{shard_->partition_oid};
     const uint32_t row_count = selection.get_row_count();
     std::fill_n(static_cast<int64_t*>(collector.append_rows(PhysicalType::kInt64, 0, row_count)),
-                row_count, partition_oid_);
-    collector.add_range({partition_oid_, partition_oid_});
+                row_count, value);
+    collector.add_range({value, value});
   } else {
     collector.append_vector(
         make_constant_vector(schema.type.id, schema.missing_value, selection.get_row_count()));

@@ -17,7 +17,7 @@ class SegmentCursor {
   explicit SegmentCursor(std::span<const ScanColumn> columns)
       : columns_(columns), encoded_columns_(columns.size()) {}
 
-  void set_segment(const VisibleSegment& visible, uint32_t partition_oid, CacheAccess access);
+  void set_segment(const VisibleSegment& visible, const ShardSnapshot& shard, CacheAccess access);
   // Lets the cache evict the columns. Call set_segment() before any other method.
   void release_columns() { std::ranges::fill(encoded_columns_, std::nullopt); }
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
@@ -37,7 +37,7 @@ class SegmentCursor {
 
   std::span<const ScanColumn> columns_;
   ShardId shard_id_ = kInvalidShardId;
-  uint32_t partition_oid_ = 0;
+  const ShardSnapshot* shard_ = nullptr;
   const Segment* segment_ = nullptr;
   uint32_t row_count_ = 0;
   CacheAccess access_ = CacheAccess::kFirst;

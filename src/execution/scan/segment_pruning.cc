@@ -115,14 +115,14 @@ std::vector<ScanSegment> select_scan_segments(const TableSnapshot& table, const 
         return last_ranks.empty() && may_have_rows(bounds);
       };
       shard.segments.visit_segments(may_be_needed, [&](const auto& visible, BoundsList bounds) {
-        if (visible.segment) segments.push_back({&visible, bounds, shard.partition_oid});
+        if (visible.segment) segments.push_back({&visible, bounds, &shard});
       });
       continue;
     }
     shard.visit_key_candidates(*get_column(*lookup), flatten_vector(lookup->lookup_keys.value()),
                                [&](const VisibleSegment& visible, BoundsList bounds) {
                                  if (!may_have_rows(bounds)) return;
-                                 segments.push_back({&visible, bounds, shard.partition_oid});
+                                 segments.push_back({&visible, bounds, &shard});
                                });
   }
   if (thresholds.empty()) return segments;

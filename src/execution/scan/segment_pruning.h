@@ -14,7 +14,7 @@ namespace mpp {
 struct ScanSegment {
   const VisibleSegment* visible = nullptr;
   BoundsList bounds;
-  uint32_t partition_oid = 0;
+  const ShardSnapshot* shard = nullptr;
 };
 
 // Returns the segments that neither their stored bounds nor a key directory exclude, without

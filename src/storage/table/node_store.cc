@@ -305,11 +305,20 @@ std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transa
   if (reads.empty()) return gxids;
   check_coverage(transaction.snapshot);
   for (const TableRead& read : reads) {
+    const auto& [from_snapshot, to_snapshot] = read.versions;
+    const DistributedSnapshot& snapshot = to_snapshot ? *to_snapshot : transaction.snapshot;
+    if (to_snapshot) check_coverage(*to_snapshot);
+    if (from_snapshot) check_coverage(*from_snapshot);
+    if (from_snapshot && !snapshot.is_at_or_after(*from_snapshot)) {
+      throw_error(sqlstate::kInvalidParameterValue,
+                  "to_snapshot (xmax {}) of a change scan precedes from_snapshot (xmax {})",
+                  snapshot.xmax, from_snapshot->xmax);
+    }
     for (const ShardReplica replica : read.replicas) {
       check_replica(replica);
       const Table* table = find_table({replica, read.storage_id});
       if (table == nullptr) continue;
-      for (const Gxid gxid : table->find_finished_writers(transaction.snapshot)) {
+      for (const Gxid gxid : table->find_finished_writers(snapshot)) {
         // A finished transaction for which a listed replica has not voted is aborted.
         if (participant_.is_prepared(gxid)) gxids.insert(gxid);
       }
@@ -322,9 +331,17 @@ std::shared_ptr<const TableSnapshot> NodeStore::capture_table(const TransactionC
                                                               const TableRead& read) {
   const auto snapshot = std::make_shared<TableSnapshot>();
   std::vector<uint64_t> content_ids;
+  const auto& [from_snapshot, to_snapshot] = read.versions;
+  const TransactionContext past_reader{.snapshot = to_snapshot.value_or(DistributedSnapshot())};
+  const TransactionContext& reader = to_snapshot ? past_reader : transaction;
   for (const ShardReplica replica : read.replicas) {
-    if (Table* table = find_table({replica, read.storage_id})) {
-      content_ids.push_back(snapshot->shards.emplace_back(table->capture(transaction)).content_id);
+    const Table* table = find_table({replica, read.storage_id});
+    if (table == nullptr) continue;
+    if (from_snapshot) {
+      std::ranges::move(table->capture_changes(*from_snapshot, reader),
+                        std::back_inserter(snapshot->shards));
+    } else {
+      content_ids.push_back(snapshot->shards.emplace_back(table->capture(reader)).content_id);
     }
   }
   if (content_ids.size() == 1) snapshot->content_id = content_ids.front();

@@ -140,7 +140,7 @@ class ABSL_LOCKABLE NodeStore {
   // the right visibility only for a covered snapshot. Call it after reading the stamps.
   void check_coverage(const DistributedSnapshot& snapshot) const MPP_REQUIRES(this);
   // Returns the prepared transactions whose outcomes a statement needs before capture_table().
-  // Throws if its snapshot is not covered, or if the node lacks one of the replicas.
+  // Throws if a snapshot is not covered, or if the node lacks one of the replicas.
   std::set<Gxid> find_unknown_outcomes(const TransactionContext& transaction,
                                        std::span<const TableRead> reads) MPP_REQUIRES(this);
   // Precondition: find_unknown_outcomes() returned nothing under the same hold of the lock.

@@ -36,7 +36,7 @@ StampedPositions translate_stamps(const StampedPositions& stamps, PositionMap ma
   return result;
 }
 
-// Calls `visit` with the positions of each stamp that `snapshot` does not see.
+// Calls `visit` with each stamp that `snapshot` does not see, and with its positions.
 template <typename Visit>
 void visit_unseen(const StampedPositions& stamps, const DistributedSnapshot& snapshot,
                   Visit visit) {
@@ -44,12 +44,23 @@ void visit_unseen(const StampedPositions& stamps, const DistributedSnapshot& sna
   const Gxid max_gxid = stamps.rbegin()->first;
   for (const Gxid gxid : snapshot.running_gxids) {
     if (gxid > max_gxid) return;
-    if (const auto stamp = stamps.find(gxid); stamp != stamps.end()) visit(stamp->second);
+    if (const auto stamp = stamps.find(gxid); stamp != stamps.end()) visit(gxid, stamp->second);
   }
   for (auto stamp = stamps.lower_bound(std::max(snapshot.xmax, kFrozenGxid + 1));
        stamp != stamps.end(); ++stamp) {
-    visit(stamp->second);
+    visit(stamp->first, stamp->second);
   }
+}
+
+// Returns the positions of the stamps that `to_snapshot` sees and `from_snapshot` does not.
+PositionSet unite_stamps_between(const StampedPositions& stamps,
+                                 const DistributedSnapshot& from_snapshot,
+                                 const DistributedSnapshot& to_snapshot) {
+  PositionSet result;
+  visit_unseen(stamps, from_snapshot, [&](Gxid gxid, const PositionSet& positions) {
+    if (to_snapshot.is_finished(gxid)) result |= positions;
+  });
+  return result;
 }
 
 // Returns for each position the label of the set that holds it. `sets` yields pairs of a label and
@@ -280,21 +291,40 @@ RowVersions::HiddenRows RowVersions::get_hidden_rows(const TransactionContext& t
     return *hidden;
   };
   visit_unseen(deletions_, transaction.snapshot,
-               [&](const PositionSet& positions) { get_private_copy() -= positions; });
+               [&](Gxid, const PositionSet& positions) { get_private_copy() -= positions; });
   visit_unseen(insertions_, transaction.snapshot,
-               [&](const PositionSet& positions) { get_private_copy() |= positions; });
+               [&](Gxid, const PositionSet& positions) { get_private_copy() |= positions; });
   if (owner_ != kInvalidGxid) {
     get_private_copy() |= owner_rows_.get_positions_since(transaction.command_id);
   }
   if (const auto own = deletion_intents_.find(transaction.gxid); own != deletion_intents_.end()) {
-    get_private_copy() |=
-        own->second.get_positions() - own->second.get_positions_since(transaction.command_id);
+    get_private_copy() |= own->second.get_positions_before(transaction.command_id);
   }
   if (!hidden) return {.positions = deleted_, .is_whole_segment = deleted_count_ == row_count_};
   const uint64_t hidden_count = hidden->cardinality();
   return {.positions = hidden_count == 0 ? nullptr : std::move(hidden),
           .is_whole_segment = hidden_count == row_count_,
           .is_latest = false};
+}
+
+RowVersions::ChangedRows RowVersions::find_changed_rows(
+    const DistributedSnapshot& from_snapshot, const TransactionContext& transaction) const {
+  if (owner_ != kInvalidGxid && owner_ != transaction.gxid) return {};
+  ChangedRows rows{unite_stamps_between(insertions_, from_snapshot, transaction.snapshot),
+                   unite_stamps_between(deletions_, from_snapshot, transaction.snapshot)};
+  if (owner_ != kInvalidGxid) {
+    rows.inserted = owner_rows_.get_positions_before(transaction.command_id);
+  }
+  if (const auto own = deletion_intents_.find(transaction.gxid); own != deletion_intents_.end()) {
+    rows.deleted |= own->second.get_positions_before(transaction.command_id);
+  }
+  rows.inserted -= rows.deleted;
+  rows.inserted -= get_dead_positions();
+  if (owner_ != kInvalidGxid) rows.deleted = PositionSet();
+  if (rows.deleted.isEmpty()) return rows;
+  visit_unseen(insertions_, from_snapshot,
+               [&](Gxid, const PositionSet& positions) { rows.deleted -= positions; });
+  return rows;
 }
 
 std::vector<Gxid> RowVersions::find_creators(std::span<const uint32_t> positions) const {

@@ -43,6 +43,9 @@ class IntentRows {
   [[nodiscard]] PositionSet get_moved_positions() const;
   // Returns the positions of commands whose id is at least `command_id`.
   [[nodiscard]] PositionSet get_positions_since(uint32_t command_id) const;
+  [[nodiscard]] PositionSet get_positions_before(uint32_t command_id) const {
+    return positions_ - get_positions_since(command_id);
+  }
   // Returns one id per position; 0 for those that are not in the set.
   [[nodiscard]] std::vector<uint32_t> find_command_ids(std::span<const uint32_t> positions) const;
 
@@ -75,6 +78,11 @@ class RowVersions {
     bool is_latest = true;
   };
 
+  struct ChangedRows {
+    PositionSet inserted;
+    PositionSet deleted;
+  };
+
   explicit RowVersions(uint32_t row_count) : row_count_(row_count) {}
 
   void set_owner(Gxid gxid, uint32_t command_id, uint32_t subtransaction_id);
@@ -99,6 +107,10 @@ class RowVersions {
 
   // Precondition: no prepared transaction that changed the segment is finished in the snapshot.
   [[nodiscard]] HiddenRows get_hidden_rows(const TransactionContext& transaction) const;
+  // Returns the rows that only `transaction` sees, and those that only `from_snapshot` sees.
+  // Preconditions: that of get_hidden_rows(), and the former's snapshot is at or after the latter.
+  [[nodiscard]] ChangedRows find_changed_rows(const DistributedSnapshot& from_snapshot,
+                                              const TransactionContext& transaction) const;
   // These two return one gxid per position; kInvalidGxid for a row without a committed deletion.
   [[nodiscard]] std::vector<Gxid> find_creators(std::span<const uint32_t> positions) const;
   [[nodiscard]] std::vector<Gxid> find_deleters(std::span<const uint32_t> positions) const;

@@ -290,9 +290,16 @@ std::vector<Gxid> Table::find_finished_writers(const DistributedSnapshot& snapsh
   return gxids;
 }
 
+std::vector<SegmentId> Table::list_changed_segments(const DistributedSnapshot& snapshot,
+                                                    Gxid gxid) const {
+  std::vector<SegmentId> segment_ids = catalog_.list_stamped_segments(snapshot.get_xmin());
+  if (const auto writer = writers_.find(gxid); writer != writers_.end()) {
+    segment_ids.insert(segment_ids.end(), writer->second.begin(), writer->second.end());
+  }
+  return segment_ids;
+}
+
 ShardSnapshot Table::capture(const TransactionContext& transaction) const {
-  const DistributedSnapshot& snapshot = transaction.snapshot;
-  const Gxid xmin = snapshot.running_gxids.empty() ? snapshot.xmax : snapshot.running_gxids.front();
   ShardSnapshot result{catalog_.get_tree(), key_directories_, content_id_};
   const auto apply_snapshot = [&](SegmentId segment_id) {
     const auto entry = segments_.find(segment_id);
@@ -304,11 +311,39 @@ ShardSnapshot Table::capture(const TransactionContext& transaction) const {
         catalog_.describe_segment(segment_id, *entry->second.stored, std::move(hidden)));
   };
   // In all other segments, the statement sees exactly the committed changes.
-  std::ranges::for_each(catalog_.list_stamped_segments(xmin), apply_snapshot);
-  if (const auto writer = writers_.find(transaction.gxid); writer != writers_.end()) {
-    std::ranges::for_each(writer->second, apply_snapshot);
-  }
+  std::ranges::for_each(list_changed_segments(transaction.snapshot, transaction.gxid),
+                        apply_snapshot);
   return result;
+}
+
+std::array<ShardSnapshot, 2> Table::capture_changes(const DistributedSnapshot& from_snapshot,
+                                                    const TransactionContext& transaction) const {
+  std::vector<SegmentId> segment_ids = list_changed_segments(from_snapshot, transaction.gxid);
+  std::ranges::sort(segment_ids);
+  segment_ids.erase(std::ranges::unique(segment_ids).begin(), segment_ids.end());
+  ShardSnapshot deleted_rows{.change_sign = -1};
+  ShardSnapshot inserted_rows;
+  for (const SegmentId segment_id : segment_ids) {
+    const auto entry = segments_.find(segment_id);
+    if (entry == segments_.end()) continue;
+    const auto add_rows = [&](PositionSet positions, SegmentTree& segments) {
+      if (positions.isEmpty()) return;
+      const StoredSegment& stored = *entry->second.stored;
+      RowVersions::HiddenRows hidden;
+      if (positions.cardinality() < stored.metadata.row_count) {
+        positions.flip(0, stored.metadata.row_count);
+        hidden.positions = std::make_shared<PositionSet>(std::move(positions));
+      }
+      catalog_.get_tree().visit_segment(segment_id, [&](const VisibleSegment&, BoundsList bounds) {
+        segments.insert_segment(catalog_.describe_segment(segment_id, stored, hidden),
+                                {bounds.begin(), bounds.end()});
+      });
+    };
+    auto [inserted, deleted] = entry->second.versions.find_changed_rows(from_snapshot, transaction);
+    add_rows(std::move(deleted), deleted_rows.segments);
+    add_rows(std::move(inserted), inserted_rows.segments);
+  }
+  return {std::move(deleted_rows), std::move(inserted_rows)};
 }
 
 Table::DirectoryDemand& Table::get_directory_demand(std::span<const ColumnSchema> columns) {

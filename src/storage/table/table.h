@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <chrono>
 #include <map>
 #include <memory>
@@ -101,6 +102,10 @@ class Table {
   [[nodiscard]] std::vector<Gxid> find_finished_writers(const DistributedSnapshot& snapshot) const;
   // Precondition: none of find_finished_writers() is prepared.
   [[nodiscard]] ShardSnapshot capture(const TransactionContext& transaction) const;
+  // Returns the rows that were deleted since `from_snapshot`, and those that were inserted. Visits
+  // only the segments that were changed since. See RowVersions::find_changed_rows().
+  [[nodiscard]] std::array<ShardSnapshot, 2> capture_changes(
+      const DistributedSnapshot& from_snapshot, const TransactionContext& transaction) const;
 
   [[nodiscard]] TableId get_id() const { return record_.table_id; }
   std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
@@ -128,6 +133,10 @@ class Table {
   }
 
  private:
+  // Returns the segments that `gxid` has written, and those that may have a stamp that `snapshot`
+  // does not see. The list may have duplicates and removed segments.
+  [[nodiscard]] std::vector<SegmentId> list_changed_segments(const DistributedSnapshot& snapshot,
+                                                             Gxid gxid) const;
   template <typename Visit>
   void visit_written_segments(Gxid gxid, Visit visit);
   TableSegment& add_segment(SegmentId segment_id, TableSegment segment);
