@@ -35,6 +35,7 @@
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
+#include "coordinator/query/planning/change_expansion.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/write/transaction_writes.h"
@@ -107,14 +108,17 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
                                 ParamListInfo parameters) {
   redirect_size_functions(as_node(query));
   query = simplify_concurrent_refresh(query);
+  const Oid change_function_oid = expand_change_calls(query);
   push_down_target_list(query);
-  return plan_for_parameters(parameters, [&] {
+  PlannedStmt* plan = plan_for_parameters(parameters, [&] {
     return plan_with_repeated_functions(query, [&] {
       return plan_modification(
           {query, query_text, cursor_options, parameters},
           [](PlannerCall call) { return plan_distributed_query(call, run_postgres_planner); });
     });
   });
+  if (change_function_oid != InvalidOid) add_change_dependencies(plan, change_function_oid);
+  return plan;
 }
 
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,

@@ -4,6 +4,7 @@
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
+#include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/query/executor/batch_store.h"
 #include "coordinator/write/row_slot.h"
@@ -93,6 +94,14 @@ class TableScan {
     return true;
   }
 
+  // Makes the next query a change scan.
+  void select_changes(const ChangeRequest& request) {
+    const TableHistory history(request, list_table_members(request.table_oid), snapshot_);
+    changed_versions_ = history.select_versions(
+        relation_, describe_visible_table(relation_, snapshot_)->schema.storage_id);
+  }
+
+  [[nodiscard]] bool is_change_scan() const { return changed_versions_.has_value(); }
   [[nodiscard]] bool is_started() const { return converter_.has_value(); }
 
   void restart() {
@@ -147,8 +156,13 @@ class TableScan {
     const MemoryContextScope scope(row_context_);
     converter_->store_row(batch_, row_index, slot);
     slot->tts_tableOid = RelationGetRelid(relation_);
-    slot->tts_tid =
-        make_item_pointer(std::get<int64_t>(batch_.columns.back().get_value(row_index)));
+    const int64_t hidden_value = std::get<int64_t>(batch_.columns.back().get_value(row_index));
+    if (is_change_scan()) {
+      static_assert(kIsDeletedAttribute == MaxTransactionIdAttributeNumber);
+      set_slot_transactions(slot, FrozenTransactionId, hidden_value < 0 ? 1 : 0);
+    } else {
+      slot->tts_tid = make_item_pointer(hidden_value);
+    }
   }
 
   // PostgreSQL keeps the whole sample in memory, where a heap table's wide values would be TOAST
@@ -177,7 +191,7 @@ class TableScan {
   void start_query(TupleDesc tuple_descriptor) {
     std::vector<ColumnSchema> columns = describe_columns(tuple_descriptor);
     converter_.emplace(columns);
-    columns.push_back({.column_number = kRowLocatorColumn});
+    columns.push_back({.column_number = is_change_scan() ? kChangeSignColumn : kRowLocatorColumn});
     Snapshot snapshot = snapshot_;
     // A subscription searches for a row with a dirty snapshot, locks it, and repeats the scan if it
     // has changed. It need not wait for an undecided insertion, which may as well come later.
@@ -186,7 +200,8 @@ class TableScan {
       snapshot = replace_owned_snapshot();
     }
     query_ = DistributedQuery::start_table_scan(relation_, snapshot, std::move(columns),
-                                                sample_fraction_);
+                                                sample_fraction_, /*emits_distinct_samples=*/false,
+                                                changed_versions_.value_or(VersionRange()));
   }
 
   ScanHandle& handle_;
@@ -196,6 +211,7 @@ class TableScan {
   std::optional<RowConverter> converter_;
   std::unique_ptr<DistributedQuery> query_;
   std::optional<DistinctCounter> distinct_counter_;
+  std::optional<VersionRange> changed_versions_;
   std::optional<BatchStore> blocks_;
   BlockNumber block_number_ = InvalidBlockNumber;
   Batch batch_;
@@ -260,13 +276,19 @@ bool begin_sampled_block(TableScanDesc descriptor, SampleScanState* state) {
   if (state->tsmroutine->NextSampleBlock != nullptr) {
     return call_cpp([&] { return get_scan(descriptor).begin_chosen_block(*state); });
   }
-  return !get_scan(descriptor).is_started();
+  if (get_scan(descriptor).is_started()) return false;
+  call_cpp([&] {
+    if (const auto request = find_change_request(*state))
+      get_scan(descriptor).select_changes(*request);
+  });
+  return true;
 }
 
 bool fetch_sampled_row(TableScanDesc descriptor, SampleScanState* state, TupleTableSlot* slot) {
   if (state->tsmroutine->NextSampleBlock != nullptr)
     return call_cpp([&] { return get_scan(descriptor).fetch_chosen_row(*state, slot); });
   while (fetch_next_row(descriptor, ForwardScanDirection, slot)) {
+    if (get_scan(descriptor).is_change_scan()) return true;
     const auto block = static_cast<BlockNumber>(hash_integer(get_row_locator(slot->tts_tid)));
     if (state->tsmroutine->NextSampleTuple(state, block, 1) != InvalidOffsetNumber) {
       // Makes the method finish the block.

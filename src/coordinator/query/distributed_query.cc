@@ -315,12 +315,13 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start(
 
 std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
     Relation relation, Snapshot snapshot, std::vector<ColumnSchema> columns, double sample_fraction,
-    bool emits_distinct_samples) {
+    bool emits_distinct_samples, VersionRange versions) {
   const std::shared_ptr<const TableDescriptor> table = describe_visible_table(relation, snapshot);
   auto plan = std::make_shared<QueryPlan>();
   ScanOperator scan{.storage_id = table->schema.storage_id,
                     .sample_fraction = sample_fraction,
-                    .emits_distinct_samples = emits_distinct_samples};
+                    .emits_distinct_samples = emits_distinct_samples,
+                    .versions = std::move(versions)};
   std::vector<ColumnId> output_columns;
   for (ColumnSchema& column : columns) {
     output_columns.push_back(plan->add_column(column.type));

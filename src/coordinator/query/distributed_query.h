@@ -27,7 +27,8 @@ class DistributedQuery {
   static std::unique_ptr<DistributedQuery> start_table_scan(Relation relation, Snapshot snapshot,
                                                             std::vector<ColumnSchema> columns,
                                                             double sample_fraction = 1,
-                                                            bool emits_distinct_samples = false);
+                                                            bool emits_distinct_samples = false,
+                                                            VersionRange versions = {});
   virtual ~DistributedQuery() = default;
 
   // Returns false after the last row of a complete result.

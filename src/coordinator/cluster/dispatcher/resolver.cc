@@ -81,7 +81,7 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
   node.request_time = std::chrono::steady_clock::now();
   node.request_id = supervisor_.allocate_request_id();
   node.request_generation = generation;
-  node.request_floor_gxid = get_oldest_running_gxid(live_snapshots_.floor);
+  node.request_floor_gxid = live_snapshots_.floor.get_xmin();
   SynchronizeNode request{supervisor_.get_epoch_position(node_index), live_snapshots_};
   if (is_new_connection || node.superuser_password != superuser_password_) {
     request.superuser_password = node.superuser_password = superuser_password_;

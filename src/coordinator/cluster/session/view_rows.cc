@@ -42,7 +42,7 @@ Field make_timestamp(int64_t timestamp) {
 Field make_node_name(NodeIndex node_index) { return make_text(get_data_nodes()[node_index].name); }
 
 Field make_snapshot_text(const DistributedSnapshot& snapshot) {
-  return make_text(fmt::format("{}:{}:{}", get_oldest_running_gxid(snapshot), snapshot.xmax,
+  return make_text(fmt::format("{}:{}:{}", snapshot.get_xmin(), snapshot.xmax,
                                absl::StrJoin(snapshot.running_gxids, ",")));
 }
 

@@ -92,10 +92,6 @@ DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_i
   return snapshot;
 }
 
-Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot) {
-  return snapshot.running_gxids.empty() ? snapshot.xmax : snapshot.running_gxids.front();
-}
-
 uint64_t insert_empty_wal_record() {
   return call_postgres([] {
     const char content = 0;

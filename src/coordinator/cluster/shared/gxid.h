@@ -31,7 +31,6 @@ void visit_snapshot_ids(Snapshot snapshot, const Visit& visit) {
 std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot);
 // Converts the result of list_snapshot_ids().
 DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids);
-Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot);
 
 struct LoggedGxid {
   Gxid gxid = kInvalidGxid;

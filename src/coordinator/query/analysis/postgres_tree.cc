@@ -240,6 +240,11 @@ Node* make_null_test(Node* value, NullTestType kind) {
   return as_node(test);
 }
 
+Node* make_zero_offset() {
+  return as_node(
+      makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, FLOAT8PASSBYVAL));
+}
+
 Node* make_locator(int index) {
   return as_node(makeVar(index, SelfItemPointerAttributeNumber, INT8OID, -1, InvalidOid, 0));
 }

@@ -66,6 +66,8 @@ Node* make_locator(int index);
 // Applies the output function of the value's type.
 Node* make_text_output(Node* value);
 Node* make_null_test(Node* value, NullTestType kind);
+// The expression of OFFSET 0.
+Node* make_zero_offset();
 RangeTblEntry* make_subquery_entry(Query* subquery, const char* alias);
 
 // Returns the elements of a constant array or of a one-dimensional ARRAY constructor. C-style code.

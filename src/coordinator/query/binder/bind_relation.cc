@@ -155,6 +155,7 @@ void Binder::bind_virtual_columns(Relation relation, int index, List* expression
 
 void Binder::add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,
                                 std::vector<ColumnId>& columns) {
+  if (is_change_scan(entry)) return columns.push_back(add_deletion_flag(scan));
   auto& operation = std::get<ScanOperator>(scan.operation);
   const BoundTable& table = bound_.tables[operation.table_index];
   columns.push_back(add_row_locator(scan));
@@ -229,8 +230,8 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
     });
   }
   // The analysis must cover every execution, so it prunes by immutable values only. They include
-  // the parameters of a custom plan.
-  Node* filter = copy_restrictions(scope.query, index);
+  // the parameters of a custom plan. A deleted row need not fit its partition's current bounds.
+  Node* filter = is_change_scan(*entry) ? nullptr : copy_restrictions(scope.query, index);
   List* restrictions = is_analyzing()
                            ? folder_.simplify_predicate(substitute_planned_parameters(filter))
                            : folder_.fold_predicate(filter);
@@ -251,6 +252,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   const OpenRelation parent(entry->relid);
   const char* alias = entry->eref->aliasname;
   List* member_oids = list_members(parent.get(), index, scope);
+  const std::optional<TableHistory> history = resolve_history(*entry, member_oids);
   const bool reads_table_oid =
       contains(scope.system_attributes, std::pair(index, TableOidAttributeNumber));
   const bool can_merge = list_length(member_oids) > kMinMergedPartitionCount;
@@ -275,19 +277,23 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
       continue;
     }
     const AttrMap* map = map_attributes(member.get(), parent.get());
+    const std::shared_ptr<const TableDescriptor> table =
+        describe_scanned_storage(member.get(), execution_);
+    VersionRange versions;
+    if (history) versions = history->select_versions(member.get(), table->schema.storage_id);
     if (can_merge && map == nullptr) {
-      const std::shared_ptr<const TableDescriptor> table =
-          describe_scanned_storage(member.get(), execution_);
       if (!merged_table) {
         merged_table = table;
         merged_index = scans.size();
-      } else if (has_same_layout(*merged_table, *table)) {
+      } else if (has_same_layout(*merged_table, *table) &&
+                 get_operator<ScanOperator>(scans[merged_index])->versions == versions) {
         add_partition(*get_operator<ScanOperator>(scans[merged_index]), member_oid,
                       table->schema.storage_id);
         continue;
       }
     }
     scans.push_back(bind_stored_table(member.get(), alias, columns));
+    get_operator<ScanOperator>(scans.back())->versions = std::move(versions);
     bound_.tables.back().named_oid = entry->relid;
     if (map == nullptr) {
       append.child_columns.push_back(columns);
@@ -305,6 +311,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   }
   std::vector<int> numbers(attribute_count);
   std::iota(numbers.begin(), numbers.end(), 1);
+  if (is_change_scan(*entry)) numbers.push_back(kIsDeletedAttribute);
   numbers.insert(numbers.end(), {SelfItemPointerAttributeNumber, TableOidAttributeNumber,
                                  kIntegerTableOidAttribute});
   for (size_t child = 0; child < scans.size(); ++child) {
@@ -316,6 +323,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
     if (column_id == kUnboundColumn) continue;
     if (scans.size() > 1) {
       const char* name = position == attribute_count ? "ctid" : "tableoid";
+      if (numbers[position] == kIsDeletedAttribute) name = "is_deleted";
       if (position < attribute_count)
         name = NameStr(TupleDescAttr(parent->rd_att, position)->attname);
       column_id =

@@ -221,7 +221,11 @@ std::vector<ColumnId> Binder::bind_field_columns(Node* key, Scope& scope) {
 
 BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   const Query& query = *scope.query;
-  const bool has_limit = query.limitCount != nullptr || query.limitOffset != nullptr;
+  // The OFFSET 0 of a change scan's subquery is only for PostgreSQL's planner.
+  const bool has_limit =
+      query.limitCount != nullptr ||
+      (query.limitOffset != nullptr &&
+       (query.rtable == NIL || !is_change_scan(*linitial_node(RangeTblEntry, query.rtable))));
   BoundSelect select;
   absl::flat_hash_map<Index, ColumnId> column_by_reference;
   // Columns that no clause needs are computed last, and only for the rows within the limit.

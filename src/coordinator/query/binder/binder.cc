@@ -147,6 +147,7 @@ BoundQuery Binder::finish_query(BoundSelect select) {
       });
       BoundTable& table = bound_.tables.emplace_back(tables[scan->table_index]);
       scan->table_index = bound_.tables.size() - 1;
+      table.versions = scan->versions;
       for (const ScanColumn& column : scan->columns) {
         table.columns.push_back(column.schema.column_number);
       }

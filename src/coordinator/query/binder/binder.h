@@ -10,6 +10,7 @@
 #include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/binder/ranked_aggregates.h"
+#include "coordinator/query/changes/table_history.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -157,6 +158,7 @@ class Binder {
   // Returns the relation of range table entry `index`, and the descendants that the query reads.
   List* list_members(Relation parent, int index, const Scope& scope);
   // Appends the locator and both forms of tableoid to `columns`, and applies TABLESAMPLE.
+  // For a change scan, appends only kIsDeletedAttribute.
   void add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,
                           std::vector<ColumnId>& columns);
   void add_partition(ScanOperator& scan, Oid relation_oid, StorageId storage_id);
@@ -164,6 +166,12 @@ class Binder {
   ColumnId add_row_locator(PlanNode& scan);
   // Adds the virtual columns that `expressions` read to scope.node, or all remaining ones for NIL.
   void bind_virtual_columns(Relation relation, int index, List* expressions, Scope& scope);
+
+  // bind_changes.cc.
+  // Returns nullopt during the analysis, and if `entry` is not a change scan.
+  std::optional<TableHistory> resolve_history(const RangeTblEntry& entry, const List* member_oids);
+  // Returns the column of kIsDeletedAttribute, after adding a projection to the scan `node`.
+  ColumnId add_deletion_flag(PlanNode& node);
 
   // bind_postgres_source.cc. `identity` is the RangeTblEntry or CommonTableExpr that the source is
   // for.

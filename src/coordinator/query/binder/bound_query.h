@@ -65,6 +65,8 @@ struct BoundTable {
   std::vector<ColumnNumber> columns;
   // If the scan reads several partitions: all of them, including `relation_oid`.
   std::vector<Oid> partition_oids;
+  // Those of the ScanOperator.
+  VersionRange versions;
   // Whether row security or a security_barrier view may hide rows of the table from the current
   // user. Set by optimize_bound_query().
   bool has_hidden_rows = false;

@@ -358,6 +358,7 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
     input.tables.push_back(table.partition_oids.empty()
                                ? describe_scanned_table(relation.get(), table, snapshot, is_joined)
                                : describe_partitions(table, snapshot));
+    input.tables.back().apply_version_range(table.versions);
   }
   PostgresSelectivityEstimator estimator(bound.tables, input.tables);
   input.estimator = &estimator;

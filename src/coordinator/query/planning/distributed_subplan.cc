@@ -259,8 +259,7 @@ Query* make_placeholder_query(const DistributedSubplan& subplan) {
   query->targetList = make_result_targets(subplan, *entry, 1);
   // OFFSET 0 keeps the Query a subquery, so that PostgreSQL supplies its whole-row values and its
   // rows for EvalPlanQual.
-  query->limitOffset = as_node(
-      makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, FLOAT8PASSBYVAL));
+  query->limitOffset = make_zero_offset();
   return query;
 }
 

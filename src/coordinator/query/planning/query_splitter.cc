@@ -245,7 +245,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
 bool is_plain_scan(const Query& query) {
   return !is_aggregated(query) && !query.hasWindowFuncs && !query.hasSubLinks &&
          query.distinctClause == NIL && query.sortClause == NIL && query.limitCount == nullptr &&
-         list_length(query.rtable) == 1 &&
+         list_length(query.rtable) == 1 && !reads_only_changes(query) &&
          linitial_node(RangeTblEntry, query.rtable)->rtekind != RTE_CTE;
 }
 
@@ -304,7 +304,8 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
     return;
   }
   if (!is_aggregated(*query) && !query->hasWindowFuncs && query->setOperations == nullptr &&
-      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr) {
+      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr &&
+      (query->limitOffset == nullptr || !reads_only_changes(*query))) {
     if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
       try_split(query, SplitPoint::kJoin, result);
     }

@@ -1,0 +1,126 @@
+#include "coordinator/query/changes/table_history.h"
+
+#include <map>
+
+#include "coordinator/catalog/storage_file.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/session/retained_snapshots.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "catalog/pg_inherits.h"
+#include "utils/lsyscache.h"
+#include "utils/rls.h"
+}
+
+namespace mpp {
+namespace {
+
+// Returns the table and the descendants that it had in `snapshot`.
+absl::flat_hash_set<Oid> collect_past_members(Oid table_oid, const RetainedSnapshot& snapshot) {
+  std::multimap<Oid, Oid> children_by_parent;
+  for (const auto& [child_oid, parent_oid] : snapshot.inheritance)
+    children_by_parent.emplace(parent_oid, child_oid);
+  absl::flat_hash_set<Oid> member_oids = {table_oid};
+  for (std::vector<Oid> parent_oids = {table_oid}; !parent_oids.empty();) {
+    const auto [begin, end] = children_by_parent.equal_range(parent_oids.back());
+    parent_oids.pop_back();
+    for (const auto& [parent_oid, child_oid] : std::ranges::subrange(begin, end)) {
+      if (member_oids.insert(child_oid).second) parent_oids.push_back(child_oid);
+    }
+  }
+  return member_oids;
+}
+
+const char* find_table_name(Oid table_oid) {
+  return call_postgres([&] { return get_rel_name(table_oid); });
+}
+
+}  // namespace
+
+List* list_table_members(Oid table_oid) {
+  const OpenRelation table(table_oid);
+  return call_postgres([&] { return find_all_inheritors(table_oid, AccessShareLock, nullptr); });
+}
+
+Oid find_local_member(const List* member_oids) {
+  foreach_oid(member_oid, member_oids) {
+    const OpenRelation member(member_oid, NoLock);
+    if (member->rd_rel->relkind != RELKIND_PARTITIONED_TABLE && !is_distributed_table(member.get()))
+      return member_oid;
+  }
+  return InvalidOid;
+}
+
+bool has_leaf_member(const List* member_oids) {
+  foreach_oid(member_oid, member_oids) {
+    if (OpenRelation(member_oid, NoLock)->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) return true;
+  }
+  return false;
+}
+
+TableHistory::TableHistory(ChangeRequest request, const List* member_oids, Snapshot reader)
+    : request_(std::move(request)) {
+  // The plan cache does not know that a plan with a change scan depends on row_security.
+  call_postgres([&] { check_enable_rls(request_.table_oid, InvalidOid, false); });
+  absl::flat_hash_set<Oid> scanned_oids = {request_.table_oid};
+  foreach_oid(member_oid, member_oids) scanned_oids.insert(member_oid);
+  const RetainedSnapshot from = resolve_named_snapshot(request_.from_snapshot, reader);
+  from_snapshot_ = from.snapshot;
+  from_member_oids_ = collect_past_members(request_.table_oid, from);
+  to_member_oids_ = scanned_oids;
+  if (request_.to_snapshot) {
+    const RetainedSnapshot to = resolve_named_snapshot(*request_.to_snapshot, reader);
+    if (!to.snapshot.is_at_or_after(from_snapshot_)) {
+      throw_error(sqlstate::kInvalidParameterValue,
+                  R"(to_snapshot "{}" is older than from_snapshot "{}")", *request_.to_snapshot,
+                  request_.from_snapshot);
+    }
+    to_snapshot_ = to.snapshot;
+    to_member_oids_ = collect_past_members(request_.table_oid, to);
+    check_members_remain(to_member_oids_, scanned_oids, *request_.to_snapshot);
+  }
+  check_members_remain(from_member_oids_, to_member_oids_, request_.from_snapshot);
+}
+
+VersionRange TableHistory::select_versions(Relation member, StorageId storage_id) const {
+  if (!to_member_oids_.contains(member->rd_id)) return {from_snapshot_, from_snapshot_};
+  const bool is_old_storage = from_snapshot_.is_finished(get_creator_gxid(storage_id));
+  const bool is_old_member = from_member_oids_.contains(member->rd_id);
+  const bool lacks_old_rows = is_old_member && !is_old_storage;
+  if (lacks_old_rows ||
+      (to_snapshot_ && !to_snapshot_->is_finished(get_creator_gxid(storage_id)))) {
+    throw_missing_history(
+        fmt::format(R"(Table "{}" was created, truncated or rewritten after snapshot "{}".)",
+                    RelationGetRelationName(member),
+                    lacks_old_rows ? request_.from_snapshot : request_.to_snapshot.value()));
+  }
+  // All rows of a table that was attached since are insertions.
+  if (is_old_storage && !is_old_member) return {.to_snapshot = to_snapshot_};
+  return {from_snapshot_, to_snapshot_};
+}
+
+void TableHistory::check_members_remain(const OidSet& earlier_oids, const OidSet& later_oids,
+                                        std::string_view snapshot_name) const {
+  for (const Oid member_oid : earlier_oids) {
+    // A partitioned table has no rows of its own.
+    if (later_oids.contains(member_oid) ||
+        call_postgres([&] { return get_rel_relkind(member_oid); }) == RELKIND_PARTITIONED_TABLE)
+      continue;
+    const char* name = find_table_name(member_oid);
+    throw_missing_history(
+        name == nullptr
+            ? fmt::format(R"(A partition or child table was dropped after snapshot "{}".)",
+                          snapshot_name)
+            : fmt::format(R"(Table "{}" was detached after snapshot "{}".)", name, snapshot_name));
+  }
+}
+
+void TableHistory::throw_missing_history(std::string detail) const {
+  throw Error(sqlstate::kObjectNotInPrerequisiteState,
+              fmt::format(R"(the changes of table "{}" since snapshot "{}" are not available)",
+                          find_table_name(request_.table_oid), request_.from_snapshot),
+              std::move(detail), "Read the whole table, and continue from a new snapshot.");
+}
+
+}  // namespace mpp

@@ -1,0 +1,46 @@
+#pragma once
+
+// Decides whether the data nodes have all row versions that a change scan needs. They cannot tell
+// themselves, because an unknown storage reads as empty. Functions throw Error or PostgresError.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "coordinator/query/changes/change_clause.h"
+#include "storage/version_range.h"
+
+namespace mpp {
+
+// The table and its descendants. The first element is the table. Locks all of them.
+List* list_table_members(Oid table_oid);
+
+// Returns a member that has or computes rows outside the data nodes, or InvalidOid.
+Oid find_local_member(const List* member_oids);
+// Returns false for a partitioned table without a leaf partition.
+bool has_leaf_member(const List* member_oids);
+
+class TableHistory {
+ public:
+  // `reader` is the statement's snapshot, and `member_oids` has the tables that the statement
+  // scans. Throws if a table that had rows of request.table_oid in one of the snapshots is not
+  // among them.
+  TableHistory(ChangeRequest request, const List* member_oids, Snapshot reader);
+
+  // Returns the versions of a member's storage that are changes of request.table_oid. Throws if
+  // that storage is newer than a snapshot whose rows are needed.
+  [[nodiscard]] VersionRange select_versions(Relation member, StorageId storage_id) const;
+
+ private:
+  using OidSet = absl::flat_hash_set<Oid>;
+
+  void check_members_remain(const OidSet& earlier_oids, const OidSet& later_oids,
+                            std::string_view snapshot_name) const;
+  [[noreturn]] void throw_missing_history(std::string detail) const;
+
+  ChangeRequest request_;
+  DistributedSnapshot from_snapshot_;
+  std::optional<DistributedSnapshot> to_snapshot_;
+  OidSet from_member_oids_;
+  OidSet to_member_oids_;
+};
+
+}  // namespace mpp

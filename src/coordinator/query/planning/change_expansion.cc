@@ -1,0 +1,213 @@
+#include "coordinator/query/planning/change_expansion.h"
+
+#include "coordinator/query/binder/constant_folder.h"
+#include "coordinator/query/changes/table_history.h"
+#include "coordinator/query/planning/field_extraction.h"
+#include "coordinator/query/scan_plan.h"
+
+extern "C" {
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "catalog/pg_collation_d.h"
+#include "catalog/pg_language_d.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type_d.h"
+#include "optimizer/optimizer.h"
+#include "parser/parse_relation.h"
+#include "parser/parsetree.h"
+#include "rewrite/rewriteHandler.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// The result columns of mpp.get_changes.
+enum ResultColumn : AttrNumber { kChangeTypeColumn = 1, kSignColumn, kDataColumn };
+
+struct ChangeCalls {
+  Oid function_oid = InvalidOid;
+  List* row_type_oids = NIL;
+};
+
+FuncExpr* get_call(const RangeTblEntry& entry) {
+  return as<FuncExpr>(linitial_node(RangeTblFunction, entry.functions)->funcexpr);
+}
+
+// Returns the three positional arguments if `entry` is only a call of mpp.get_changes, else NIL.
+List* find_change_arguments(const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1 || entry.funcordinality)
+    return NIL;
+  const FuncExpr* call = get_call(entry);
+  if (!IsA(call, FuncExpr) || call->funcid < FirstNormalObjectId) return NIL;
+  HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(call->funcid));
+  if (function == nullptr) return NIL;
+  List* arguments = NIL;
+  if (as<FormData_pg_proc>(GETSTRUCT(function))->prolang == ClanguageId &&
+      std::string_view(TextDatumGetCString(
+          SysCacheGetAttrNotNull(PROCOID, function, Anum_pg_proc_prosrc))) == "mpp_get_changes") {
+    arguments =
+        expand_function_arguments(copy_node(call->args), false, call->funcresulttype, function);
+  }
+  ReleaseSysCache(function);
+  return arguments;
+}
+
+bool collect_calls(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, collect_calls, context);
+  auto& calls = *as<ChangeCalls>(context);
+  foreach_node(RangeTblEntry, entry, as<Query>(node)->rtable) {
+    const List* arguments = find_change_arguments(*entry);
+    if (arguments == NIL) continue;
+    calls.function_oid = get_call(*entry)->funcid;
+    calls.row_type_oids = lappend_oid(calls.row_type_oids, exprType(as_node(linitial(arguments))));
+  }
+  return query_tree_walker_impl(as<Query>(node), collect_calls, context, QTW_IGNORE_JOINALIASES);
+}
+
+// Returns CASE WHEN the scanned row is deleted THEN `if_deleted` ELSE `if_inserted` END.
+CaseExpr* choose_by_change_type(Const* if_deleted, Const* if_inserted) {
+  CaseWhen* branch = makeNode(CaseWhen);
+  branch->expr = as<Expr>(makeVar(1, kIsDeletedAttribute, BOOLOID, -1, InvalidOid, 0));
+  branch->result = as<Expr>(if_deleted);
+  CaseExpr* choice = makeNode(CaseExpr);
+  choice->casetype = if_deleted->consttype;
+  choice->casecollid = if_deleted->constcollid;
+  choice->args = lappend(NIL, branch);
+  choice->defresult = as<Expr>(if_inserted);
+  return choice;
+}
+
+Const* make_text_constant(const char* value) {
+  return makeConst(TEXTOID, -1, DEFAULT_COLLATION_OID, -1, CStringGetTextDatum(value), false,
+                   false);
+}
+
+Const* make_integer_constant(int32 value) {
+  return makeConst(INT4OID, -1, InvalidOid, sizeof value, Int32GetDatum(value), false, true);
+}
+
+// Returns the function's result columns, followed by `fields`. See extract_fields().
+List* make_targets(Oid row_type_oid, std::optional<List*> fields) {
+  List* targets =
+      make_list({choose_by_change_type(make_text_constant("delete"), make_text_constant("insert")),
+                 choose_by_change_type(make_integer_constant(-1), make_integer_constant(1))});
+  if (!fields)
+    return lappend(targets, makeVar(1, InvalidAttrNumber, row_type_oid, -1, InvalidOid, 0));
+  targets = lappend(targets, makeNullConst(row_type_oid, -1, InvalidOid));
+  foreach_node(FieldSelect, field, *fields) {
+    targets = lappend(targets, makeVar(1, field->fieldnum, field->resulttype, field->resulttypmod,
+                                       field->resultcollid, 0));
+  }
+  return targets;
+}
+
+// A deleted row may violate today's keys, constraints and partition bounds. OFFSET 0 keeps
+// PostgreSQL's planner from applying those to the enclosing query, and COALESCE to the policies.
+void hide_constraints(Query* query) {
+  query->limitOffset = make_zero_offset();
+  const List* policies = linitial_node(RangeTblEntry, query->rtable)->securityQuals;
+  foreach_ptr(Node, policy, policies) {
+    CoalesceExpr* wrapper = makeNode(CoalesceExpr);
+    wrapper->coalescetype = BOOLOID;
+    wrapper->args = make_list({policy, makeBoolConst(false, false)});
+    lfirst(list_nth_cell(policies, foreach_current_index(policy))) = wrapper;
+  }
+}
+
+Query* make_change_query(TableSampleClause* clause, Oid table_oid, const char* alias,
+                         List* targets) {
+  Relation table = table_open(table_oid, AccessShareLock);
+  const ParseNamespaceItem* item = addRangeTableEntryForRelation(
+      make_parsestate(nullptr), table, AccessShareLock, makeAlias(alias, NIL), true, true);
+  table_close(table, NoLock);
+  item->p_rte->tablesample = clause;
+  foreach_ptr(Var, column, targets) {
+    if (IsA(column, Var)) pull_varattnos(as_node(column), 1, &item->p_perminfo->selectedCols);
+  }
+  // The rewriter adds the policies.
+  Query* query = linitial_node(
+      Query, QueryRewrite(make_single_entry_query(item->p_rte, item->p_perminfo, targets)));
+  hide_constraints(query);
+  return query;
+}
+
+bool has_only_distributed_rows(Oid table_oid) {
+  return table_oid != InvalidOid && call_cpp([&] {
+           const List* member_oids = list_table_members(table_oid);
+           return find_local_member(member_oids) == InvalidOid && has_leaf_member(member_oids);
+         });
+}
+
+void expand_call(Query* query, int entry_index, List* arguments) {
+  const FuncExpr* call = get_call(*rt_fetch(entry_index, query->rtable));
+  Node* row_type = as_node(linitial(arguments));
+  // The parser gives column `data` the type of the first written argument, even if that has another
+  // name.
+  if (exprType(as_node(linitial(call->args))) != exprType(row_type)) return;
+  const Oid table_oid = get_typ_typrelid(exprType(row_type));
+  if ((!IsA(row_type, Const) && !IsA(row_type, Param)) ||
+      object_aclcheck(ProcedureRelationId, call->funcid, GetUserId(), ACL_EXECUTE) != ACLCHECK_OK ||
+      !has_only_distributed_rows(table_oid)) {
+    return;
+  }
+  TableSampleClause* clause = make_change_clause(table_oid, list_copy_tail(arguments, 1));
+  if (!call_cpp([&] { return is_foldable(as_node(llast(clause->args))); })) return;
+  List* targets = make_targets(
+      exprType(row_type), extract_fields({query, entry_index, nullptr, kDataColumn}, kDataColumn));
+  RangeTblEntry* entry = rt_fetch(entry_index, query->rtable);
+  const Alias* names = entry->eref;
+  Query* subquery = make_change_query(clause, table_oid, names->aliasname, targets);
+  foreach_node(TargetEntry, target, subquery->targetList) {
+    target->resname = target->resno <= kDataColumn
+                          ? strVal(list_nth(names->colnames, target->resno - 1))
+                          : get_attname(table_oid, as<Var>(target->expr)->varattno, false);
+  }
+  *entry = *make_subquery_entry(subquery, names->aliasname);
+}
+
+// The readers of a subquery or CTE are visited before it, because they determine its columns.
+bool expand_calls(Node* node, void* row_type_oids) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, expand_calls, row_type_oids);
+  check_stack_depth();
+  auto* query = as<Query>(node);
+  for (int index = 1; index <= list_length(query->rtable); ++index) {
+    const RangeTblEntry* entry = rt_fetch(index, query->rtable);
+    if (entry->rtekind == RTE_SUBQUERY) {
+      extract_subquery_fields(query, index, as<List>(row_type_oids));
+    } else if (List* arguments = find_change_arguments(*entry)) {
+      expand_call(query, index, arguments);
+    }
+  }
+  query_tree_walker_impl(query, expand_calls, row_type_oids,
+                         QTW_IGNORE_JOINALIASES | QTW_IGNORE_CTE_SUBQUERIES);
+  for (int position = list_length(query->cteList) - 1; position >= 0; --position) {
+    extract_cte_fields(query, position, as<List>(row_type_oids));
+    expand_calls(list_nth_node(CommonTableExpr, query->cteList, position)->ctequery, row_type_oids);
+  }
+  return false;
+}
+
+}  // namespace
+
+Oid expand_change_calls(Query* statement) {
+  ChangeCalls calls;
+  collect_calls(as_node(statement), &calls);
+  if (calls.function_oid != InvalidOid) expand_calls(as_node(statement), calls.row_type_oids);
+  return calls.function_oid;
+}
+
+void add_change_dependencies(PlannedStmt* plan, Oid function_oid) {
+  PlanInvalItem* item = makeNode(PlanInvalItem);
+  item->cacheId = PROCOID;
+  item->hashValue = GetSysCacheHashValue1(PROCOID, ObjectIdGetDatum(function_oid));
+  plan->invalItems = lappend(plan->invalItems, item);
+  plan->dependsOnRole = true;
+}
+
+}  // namespace mpp

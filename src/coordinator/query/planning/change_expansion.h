@@ -1,0 +1,22 @@
+#pragma once
+
+// Replaces calls of mpp.get_changes in FROM by subqueries with a change scan. C-style code.
+
+#include "postgres/server.h"
+
+extern "C" {
+#include "nodes/parsenodes.h"
+#include "nodes/plannodes.h"
+}
+
+namespace mpp {
+
+// Expands the calls whose arguments are constant during an execution. The other calls, and those
+// that must fail, remain. Returns the function's OID, or InvalidOid if `statement` has no call in
+// FROM.
+Oid expand_change_calls(Query* statement);
+
+// Makes the plan cache discard `plan` when the role or the function changes.
+void add_change_dependencies(PlannedStmt* plan, Oid function_oid);
+
+}  // namespace mpp
