@@ -13,10 +13,10 @@
   `created_at > now() - interval '1 day'` would then send the whole table to the coordinator. So did a first version that
   did not compare the names of the changed and the read settings.
 - **Limit:** The search does not see C functions, triggers, or a name that a function computes.
-  Such a statement gets the result of an index scan, which the contract of STABLE allows.
+  Such a statement fails with 0A000; see [setting-guard.md](../setting-guard.md).
 - **Cost:** A stable function counts as reading the settings that its source names. A modification that may read a
   changed setting has the lock order and the key chains of one with a volatile condition.
-- **Open:** A setting that a trigger changes; its tests are expected failures. Searching BEFORE ROW triggers was tried
-  and undone: ordinary UPDATEs with `current_date` lost their lock order and key chains, and got 40P01 or 23505.
+- **Tried and undone:** Searching BEFORE ROW triggers.
+  Ordinary UPDATEs with `current_date` lost their lock order and key chains, and got 40P01 or 23505.
 - **Test:** `tests/queries/test_setting_changes.py`, and `test_condition_follows_a_setting_that_its_statement_changes` in
   `tests/queries/test_statement_binding.py`.

@@ -13,11 +13,10 @@
   were returned, because their values change. PostgreSQL has no cheap test for a changed setting either.
 - **Also fixed:** `FETCH 0` declared that all rows would be read, so the next fetch could raise the error of
   a later row.
-- **Open:** A column that has a subquery keeps the settings of the first fetch, as do the other columns of that
-  list. Deferring a correlated subquery would run it on the coordinator for each row.
+- **Remaining cases:** A filter, a policy or a column with a subquery is still computed in advance. The fetch after a
+  change raises 55000; see [setting-guard.md](../setting-guard.md).
 - **Tried and undone:** The engine returned such a column and its operands, and PostgreSQL computed it again after a
   setting had changed. That gave new wrong values below sorts and windows and for uncorrelated subqueries, a crash for
   UNION ALL, and one scan for each row in loops that set anything. Running the column's plan from the first row on kept
   uncorrelated results exact, but took over 10 s instead of 0.1 s without any SET.
-- **Test:** `tests/queries/test_cursor_settings.py`, with the expected failure
-  `test_subquery_of_a_cursor_follows_a_changed_setting`.
+- **Test:** `tests/queries/test_cursor_settings.py`.

@@ -10,6 +10,7 @@
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
 #include "coordinator/access/path_restriction.h"
+#include "coordinator/access/prefetch/plan_effects.h"
 #include "coordinator/access/prefetch/row_prefetch.h"
 #include "coordinator/access/prefetch/target_join_order.h"
 #include "coordinator/access/size_functions.h"
@@ -188,12 +189,13 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
     install_row_prefetch(query, row_limit == 0);
   }
   avoid_workers_after_write(query);
+  const auto run_plan = [&] {
+    get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+  };
+  const auto find_effect = [&] { return find_plan_effect(query->planstate); };
   run_with_statement_snapshot([&] {
-    run_as_modification(query, [&] {
-      track_statement_run(query->snapshot, [&] {
-        get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
-      });
-    });
+    run_as_modification(query,
+                        [&] { track_statement_run(query->snapshot, run_plan, find_effect); });
   });
 }
 

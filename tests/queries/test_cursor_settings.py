@@ -1,5 +1,6 @@
 """The select list of a cursor has the settings of the fetch that returns the row."""
 
+import psycopg
 import pytest
 
 CHANGES = [
@@ -121,13 +122,70 @@ def test_cursor_reads_a_view_that_is_joined_with_a_function(orders):
     orders.assert_same_result("FETCH 3 IN report")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine computes the subquery")
+REGION = "current_setting('app.region')"
+
+
+def assert_fetch_is_refused(connection, query, change, setting_name):
+    connection.execute(f"BEGIN; DECLARE report CURSOR FOR {query}; FETCH report; {change}")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=f'"{setting_name}"'):
+        connection.execute(f"FETCH ALL report /* {query} */")
+    connection.execute("ROLLBACK")
+
+
 def test_subquery_of_a_cursor_follows_a_changed_setting(orders):
-    orders.execute(
-        """BEGIN;
-           DECLARE report CURSOR FOR
-               SELECT (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o;
-           FETCH report;
-           SET LOCAL app.region = 'south'"""
+    """The engine computes these in advance, so the fetch fails instead of returning old values."""
+    for query in [
+        "SELECT (SELECT region FROM local_orders l WHERE l.id = o.id) FROM orders o",
+        "SELECT region || (SELECT 1) FROM local_orders",
+        "SELECT id FROM local_orders WHERE region = 'north'",
+        "SELECT id FROM local_orders WHERE id = 1 OR region = 'south'",
+        "SELECT id FROM orders WHERE get_region() > id::text",
+        "SELECT id FROM orders WHERE current_setting('app.' || 'region') > id::text",
+        f"SELECT id FROM orders WHERE {REGION} > id::text FOR UPDATE",
+        f"SELECT id FROM orders JOIN carriers USING (carrier_id) WHERE name > {REGION}",
+        f"SELECT id FROM orders GROUP BY id HAVING count(*)::text < {REGION}",
+        "WITH l AS (SELECT id, region FROM local_orders) SELECT a.region FROM l a, l b",
+    ]:
+        assert_fetch_is_refused(orders.mpp, query, "SET LOCAL app.region = 'south'", "app.region")
+
+
+@pytest.mark.parametrize(
+    ("condition", "name", "value"),
+    [
+        ("created_at::date = '2026-01-31'", "TimeZone", "'Asia/Tokyo'"),
+        ("get_day(created_at) = '2026-01-31'", "TimeZone", "'Asia/Tokyo'"),
+        ("created_at::text LIKE '2026%'", "DateStyle", "German"),
+        ("current_user::text > id::text", "role", "pg_read_all_data"),
+        ("current_setting('app.new', true) IS NULL OR id < 0", "app.new", "1"),
+        ("current_setting(lower('APP.NEW'), true) IS NULL OR id < 0", "app.new", "1"),
+    ],
+)
+def test_filter_of_a_cursor_refuses_a_changed_setting(orders, condition, name, value):
+    query = f"SELECT id FROM orders WHERE {condition}"
+    assert_fetch_is_refused(orders.mpp, query, f"SET LOCAL {name} = {value}", name)
+
+
+def test_policy_of_a_cursor_refuses_a_changed_setting(orders):
+    orders.mpp.execute(
+        f"""ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY north ON orders USING (id > 0 AND {REGION} = 'north');
+            SET ROLE pg_read_all_data"""
     )
-    orders.assert_same_result("FETCH report")
+    assert_fetch_is_refused(orders.mpp, "TABLE orders", "SET app.region = 'south'", "app.region")
+
+
+def test_cursor_ignores_a_setting_that_its_remaining_rows_do_not_read(orders):
+    south = "SET LOCAL app.region = 'south'"
+    for clauses, change in [
+        (f"WHERE {REGION} > id::text", "SET LOCAL app.progress = 1; SET LOCAL TimeZone = 'CET'"),
+        (f"WHERE {REGION} > id::text", f"{south}; SET LOCAL app.region = 'north'"),
+        ("WHERE get_region() > id::text", "SET LOCAL app.progress = 1"),
+        ("WHERE created_at < now() + interval '99 years'", "SET LOCAL search_path = pg_catalog"),
+        (f"WHERE {REGION} > id::text ORDER BY id", south),
+        (f"WHERE {REGION} > id::text GROUP BY quantity, id", south),
+        (f"WHERE (SELECT {REGION}) > id::text", south),
+    ]:
+        query = f"SELECT quantity FROM orders {clauses}"
+        orders.execute(f"BEGIN; DECLARE report CURSOR FOR {query}; FETCH report; {change}")
+        orders.assert_same_result(f"FETCH ALL report /* {query} */")
+        orders.execute("ROLLBACK")

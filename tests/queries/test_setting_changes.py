@@ -1,5 +1,6 @@
-"""A stable expression follows a setting that its own statement changes between two rows."""
+"""A statement that changes a setting between two rows follows the new value, or fails."""
 
+import psycopg
 import pytest
 
 BUDGET = "current_setting('app.budget')::int"
@@ -57,24 +58,59 @@ def test_expression_follows_a_setting_that_its_statement_changes(orders):
         orders.execute("ROLLBACK")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="triggers are not searched")
+def assert_statement_is_refused(orders, statement):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=r'setting "app\.budget" changed'):
+        orders.mpp.execute(statement)
+    orders.assert_same_result("SELECT count(*), sum(cost), (TABLE payments) FROM orders")
+
+
 @pytest.mark.parametrize(
     "source", [f"cost FROM orders WHERE cost < {BUDGET}", f"{BUDGET} FROM orders WHERE id < 9"]
 )
 def test_insert_follows_a_setting_that_a_trigger_changes(orders, source):
     orders.execute("SET app.budget = 10")
-    orders.assert_same_result(f"INSERT INTO payments SELECT {source} RETURNING cost")
+    assert_statement_is_refused(orders, f"INSERT INTO payments SELECT {source} RETURNING cost")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="triggers are not searched")
 def test_condition_follows_a_setting_that_a_trigger_changes(orders):
     orders.execute(
         """CREATE TRIGGER spend BEFORE UPDATE ON orders
                FOR EACH ROW EXECUTE FUNCTION spend_for_row();
            SET app.budget = 10"""
     )
-    orders.assert_same_result(f"UPDATE orders SET cost = 1 WHERE cost < {BUDGET}")
-    orders.assert_same_result(f"UPDATE orders SET cost = {BUDGET} WHERE id < 9 RETURNING cost")
+    for statement in [
+        f"UPDATE orders SET cost = 1 WHERE cost < {BUDGET}",
+        f"UPDATE orders SET cost = {BUDGET} WHERE id < 9 RETURNING cost",
+        "UPDATE orders SET cost = 1 WHERE cost < get_budget()",
+        f"UPDATE orders SET cost = length(pg_sleep(0)::text) WHERE cost < {BUDGET}",
+        # Only one row matches the first value.
+        f"UPDATE orders SET cost = 1 WHERE id + {BUDGET} = 11",
+        f"UPDATE orders o SET cost = 1 FROM orders p WHERE p.id = o.id AND o.cost < {BUDGET}",
+        f"""INSERT INTO orders VALUES (1, {BUDGET}), (2, {BUDGET}), (3, {BUDGET})
+            ON CONFLICT (id) DO UPDATE SET cost = excluded.cost""",
+    ]:
+        assert_statement_is_refused(orders, statement)
+
+
+def test_trigger_may_change_a_setting_that_later_rows_do_not_read(orders):
+    orders.execute(
+        """CREATE TRIGGER spend BEFORE UPDATE ON orders
+               FOR EACH ROW EXECUTE FUNCTION spend_for_row();
+           CREATE FUNCTION get_limit() RETURNS int STABLE LANGUAGE plpgsql
+               AS $$BEGIN RETURN (SELECT count(*) + 5 FROM payments); END$$"""
+    )
+    for statement in [
+        "UPDATE orders SET cost = 1 WHERE id < 9 AND to_timestamp(cost)::date < current_date",
+        "UPDATE orders SET cost = get_limit() WHERE id < 9 AND cost < get_limit()",
+        f"UPDATE orders SET cost = {BUDGET} WHERE id = 1 AND cost < {BUDGET}",
+        f"UPDATE orders SET cost = (SELECT {BUDGET}) WHERE id < 9",
+        f"UPDATE orders SET cost = 1 WHERE id < {BUDGET}",
+        f"INSERT INTO payments SELECT {BUDGET} FROM orders WHERE id + 0 = 1",
+        f"INSERT INTO payments SELECT cost FROM orders WHERE cost + id < {BUDGET} ORDER BY cost",
+    ]:
+        orders.execute("BEGIN; SET app.budget = 10")
+        orders.assert_same_result(f"{statement} RETURNING cost")
+        orders.execute("ROLLBACK")
 
 
 @pytest.mark.parametrize(

@@ -171,6 +171,12 @@ Effect find_source_effect(PlanState* node) {
   return find_tree_effect(std::move(roots), node);
 }
 
+Effect find_plan_effect(PlanState* root) {
+  std::vector<PlanState*> roots = {root};
+  foreach_ptr(PlanState, subplan, root->state->es_subplanstates) roots.push_back(subplan);
+  return find_tree_effect(std::move(roots), nullptr);
+}
+
 Effect find_filter_effect(PlanState* node) {
   if (node->plan->qual == NIL) return Effect::kNone;
   std::vector<PlanState*> inputs;

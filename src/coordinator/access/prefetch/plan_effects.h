@@ -25,6 +25,9 @@ bool is_table_append(const AppendState& append);
 // Includes all subplans of the statement.
 Effect find_source_effect(PlanState* node);
 
+// Returns the effect of a whole statement, whose plan has the root `root`.
+Effect find_plan_effect(PlanState* root);
+
 // Returns the effect of the filter of `node`, with only the subplans that the filter runs.
 Effect find_filter_effect(PlanState* node);
 

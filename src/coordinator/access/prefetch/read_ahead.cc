@@ -8,6 +8,8 @@
 
 #include "coordinator/access/prefetch/plan_effects.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/source_order.h"
 #include "postgres/postgres_objects.h"
@@ -60,6 +62,33 @@ bool has_arrival_order(PlanState* node, bool needs_partial_order) {
   }
 }
 
+// Adds what the tree below `node` evaluates after its first row, apart from the target list of
+// `node`. With `is_rescanned`, that includes the input of a sort, a hash table or an aggregate.
+void add_plan_expressions(PlanState* node, bool is_rescanned, StreamedExpressions& expressions) {
+  Plan* plan = node->plan;
+  const auto add_condition = [&](void* tree) { expressions.conditions.push_back(as_node(tree)); };
+  if (is_rescanned || !selects_by_unique_key(node)) add_condition(plan->qual);
+  if (IsA(plan, NestLoop) || IsA(plan, HashJoin) || IsA(plan, MergeJoin)) {
+    add_condition(as<Join>(plan)->joinqual);
+  }
+  if (IsA(plan, HashJoin)) add_condition(as<HashJoin>(plan)->hashkeys);
+  if (IsA(plan, ValuesScan)) add_condition(as<ValuesScan>(plan)->values_lists);
+  if (const EngineScan* scan = find_engine_scan(node))
+    scan->add_precomputed_expressions(expressions);
+  foreach_node(SubPlanState, subplan, node->subPlan) {
+    if (subplan->subplan->parParam == NIL) continue;
+    add_condition(subplan->planstate->plan->targetlist);
+    add_plan_expressions(subplan->planstate, true, expressions);
+  }
+  if (!is_rescanned && (IsA(plan, Sort) || IsA(plan, Hash) || IsA(plan, Agg))) return;
+  for (PlanState* child : list_children(node)) {
+    add_condition(child->plan->targetlist);
+    const bool has_parameters = IsA(plan, NestLoop) && as<NestLoop>(plan)->nestParams != NIL &&
+                                child == innerPlanState(node);
+    add_plan_expressions(child, is_rescanned || has_parameters, expressions);
+  }
+}
+
 class ReadAhead;
 absl::flat_hash_map<PlanState*, ReadAhead*> instances;
 
@@ -82,19 +111,30 @@ class ReadAhead {
   TupleTableSlot* emit_row() {
     if (!std::exchange(is_started_, true) &&
         call_cpp([&] { return prefetcher_->find_only_row(); })) {
-      is_exhausted_ = true;
+      is_exhausted_ = has_only_row_ = true;
       TupleTableSlot* scan_slot = reinterpret_cast<ScanState*>(source_)->ss_ScanTupleSlot;
       if (TTS_EMPTY(scan_slot)) return output_slot_;
       source_->ps_ExprContext->ecxt_scantuple = scan_slot;
       return ExecProject(source_->ps_ProjInfo);
     }
     if (next_index_ == tuples_.size()) fill_batch();
-    if (next_index_ == tuples_.size()) return output_slot_;
-    call_cpp([&] { prefetcher_->prepare_row(next_index_); });
-    return store_row(next_index_++);
+    const bool has_row = next_index_ < tuples_.size();
+    call_cpp([&] {
+      if (!has_only_row_) check_settings(has_row);
+      if (has_row) prefetcher_->prepare_row(next_index_);
+    });
+    return has_row ? store_row(next_index_++) : output_slot_;
   }
 
  private:
+  // Throws Error or PostgresError.
+  void check_settings(bool has_row) {
+    setting_guard_.check_settings(has_row, false, [&](StreamedExpressions& expressions) {
+      expressions.columns.push_back(as_node(source_->plan->targetlist));
+      add_plan_expressions(source_, false, expressions);
+    });
+  }
+
   TupleTableSlot* make_slot(const TupleTableSlotOps* operations) {
     return ExecInitExtraTupleSlot(source_->state, ExecGetResultType(source_), operations);
   }
@@ -213,7 +253,9 @@ class ReadAhead {
   // Members, because an error in sort_source() skips the destructors of its variables.
   std::vector<TupleSortKey> sort_keys_;
   Reordering reordering_;
+  SettingGuard setting_guard_{*source_};
   bool is_started_ = false;
+  bool has_only_row_ = false;
   bool is_exhausted_ = false;
   std::vector<MinimalTuple> tuples_;
   // Once the source is sorted: the index of each of `tuples_` in it.

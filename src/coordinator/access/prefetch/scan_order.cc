@@ -12,6 +12,7 @@
 #include "coordinator/access/prefetch/plan_effects.h"
 #include "coordinator/access/prefetch/read_ahead.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/source_order.h"
 #include "coordinator/write/lock_order.h"
@@ -69,13 +70,24 @@ class SortedScan {
     TupleTableSlot* slot = scan_->ss_ScanTupleSlot;
     const int64_t locator = sorter_.fetch_row(slot).value_or(kNoLocator);
     if (locator != kNoLocator) slot->tts_tid = call_cpp([&] { return make_item_pointer(locator); });
+    call_cpp([&] { check_settings(locator != kNoLocator); });
     return slot;
+  }
+
+  // Throws Error or PostgresError.
+  void check_settings(bool has_row) {
+    setting_guard_.check_settings(has_row, false, [&](StreamedExpressions& expressions) {
+      if (filters_ahead_) expressions.conditions.push_back(as_node(scan_->ps.plan->qual));
+      if (const EngineScan* scan = find_engine_scan(&scan_->ps)) {
+        scan->add_precomputed_expressions(expressions);
+      }
+    });
   }
 
   void sort_rows() {
     // The rows to lock are filtered here, and only once.
-    const bool filters_ahead = key_order_ && key_order_->lock;
-    ExprState* filter = filters_ahead ? nullptr : std::exchange(scan_->ps.qual, nullptr);
+    filters_ahead_ = key_order_ && key_order_->lock;
+    ExprState* filter = filters_ahead_ ? nullptr : std::exchange(scan_->ps.qual, nullptr);
     ProjectionInfo* projection = std::exchange(scan_->ps.ps_ProjInfo, nullptr);
     size_t row_count = 0;
     size_t byte_count = 0;
@@ -104,6 +116,7 @@ class SortedScan {
     scan_->ps.qual = filter;
     scan_->ps.ps_ProjInfo = projection;
     is_sorted_ = true;
+    setting_guard_.discard_values();
     // PostgreSQL calls this before a rescan, and when the executor ends.
     RegisterExprContextCallback(scan_->ps.ps_ExprContext, reset_scan, PointerGetDatum(this));
   }
@@ -189,6 +202,8 @@ class SortedScan {
   TupleSorter sorter_;
   std::optional<KeyOrder> key_order_;
   bool is_sorted_ = false;
+  bool filters_ahead_ = false;
+  SettingGuard setting_guard_{scan_->ps};
   // The current batch. Members, because an error skips the destructors of variables.
   std::vector<MinimalTuple> rows_;
   std::vector<int64_t> locators_;

@@ -8,6 +8,7 @@ extern "C" {
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "utils/array.h"
+#include "utils/fmgrtab.h"
 #include "utils/lsyscache.h"
 }
 
@@ -190,6 +191,12 @@ bool calls_mutable_user_function(Node* node) {
            func_volatile(function_oid) != PROVOLATILE_IMMUTABLE;
   };
   return call_postgres([&] { return check_functions_in_node(node, is_mutable, nullptr); });
+}
+
+std::string_view get_builtin_symbol(Oid function_oid) {
+  if (function_oid > fmgr_last_builtin_oid) return {};
+  const uint16 index = fmgr_builtin_oid_index[function_oid];
+  return index == InvalidOidBuiltinMapping ? std::string_view() : fmgr_builtins[index].funcName;
 }
 
 bool has_sublink(void* expression) {

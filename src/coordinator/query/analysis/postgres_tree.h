@@ -55,6 +55,9 @@ bool is_scalar_operation(Node* node);
 // one can return another value each time, if it runs a query with LIMIT.
 bool calls_mutable_user_function(Node* node);
 
+// Returns pg_proc.prosrc of a function that is compiled into the server, else an empty string.
+std::string_view get_builtin_symbol(Oid function_oid);
+
 bool has_sublink(void* expression);
 bool is_deeper_than(void* node, int level_count);
 

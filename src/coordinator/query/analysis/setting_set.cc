@@ -1,5 +1,6 @@
 #include "coordinator/query/analysis/setting_set.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -48,12 +49,12 @@ void SettingSet::add_node_reads(Node* node) {
       (call->funcid == F_CURRENT_SETTING_TEXT || call->funcid == F_CURRENT_SETTING_TEXT_BOOL)) {
     const char* name = call_postgres([&] { return get_setting_name(*call); });
     has_all_ |= name == nullptr;
-    if (name != nullptr) names_.emplace_back(name);
+    if (name != nullptr) names_.insert(absl::AsciiStrToLower(name));
     return;
   }
   // The date and time functions precede the others in that enumeration.
   if (IsA(node, SQLValueFunction) && as<SQLValueFunction>(node)->op <= SVFOP_LOCALTIMESTAMP_N) {
-    names_.emplace_back("TimeZone");
+    names_.insert("timezone");
     return;
   }
   has_builtin_inputs_ |= IsA(node, SQLValueFunction) || IsA(node, JsonConstructorExpr) ||
@@ -61,6 +62,14 @@ void SettingSet::add_node_reads(Node* node) {
   const auto add_function = [](Oid function_oid, void* context) {
     SettingSet& settings = *as<SettingSet>(context);
     if (func_volatile(function_oid) != PROVOLATILE_STABLE) return false;
+    const std::string_view symbol = get_builtin_symbol(function_oid);
+    if (symbol.starts_with("timestamp") || symbol.starts_with("date_") ||
+        symbol.starts_with("extract_")) {
+      settings.names_.insert({"timezone", "timezone_abbreviations"});
+      if (symbol.ends_with("_in") || symbol.ends_with("_out")) settings.names_.insert("datestyle");
+      if (symbol.ends_with("_to_char")) settings.names_.insert("lc_time");
+      return false;
+    }
     settings.has_builtin_inputs_ |= std::ranges::count(kClockFunctionOids, function_oid) == 0;
     return false;
   };
@@ -69,6 +78,13 @@ void SettingSet::add_node_reads(Node* node) {
 
 void SettingSet::add_tree_reads(void* tree) {
   visit_descendants(tree, [&](Node* node, Index) { add_node_reads(node); });
+}
+
+std::vector<std::string> SettingSet::list_names() const {
+  std::vector<std::string> names(names_.begin(), names_.end());
+  if (has_builtin_inputs_)
+    names.insert(names.end(), std::begin(kBuiltinInputs), std::end(kBuiltinInputs));
+  return names;
 }
 
 bool SettingSet::has_setting(std::string_view name) const {

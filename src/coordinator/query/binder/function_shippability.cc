@@ -13,7 +13,6 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
-#include "utils/fmgrtab.h"
 #include "utils/lsyscache.h"
 #include "utils/pg_locale.h"
 #include "utils/syscache.h"
@@ -228,12 +227,6 @@ bool is_portable_node(Node* node) {
          (get_database_locale().matches_nodes || !reads_database_locale(node)) &&
          call_postgres([&] { return has_builtin_operator_classes(node); }) &&
          !call_postgres([&] { return check_functions_in_node(node, is_not_portable, nullptr); });
-}
-
-std::string_view get_builtin_symbol(Oid function_oid) {
-  if (function_oid > fmgr_last_builtin_oid) return {};
-  const uint16 index = fmgr_builtin_oid_index[function_oid];
-  return index == InvalidOidBuiltinMapping ? std::string_view() : fmgr_builtins[index].funcName;
 }
 
 bool has_bytewise_equality(Oid collation_oid) {

@@ -11,9 +11,6 @@
 
 namespace mpp {
 
-// Returns pg_proc.prosrc of a function that is compiled into the server, else an empty string.
-std::string_view get_builtin_symbol(Oid function_oid);
-
 inline bool is_set_function(Node* node) {
   return IsA(node, FuncExpr) && as<FuncExpr>(node)->funcretset;
 }

@@ -66,7 +66,11 @@ void begin_scan(CustomScanState* node, EState* executor, int flags) {
 }
 
 TupleTableSlot* fetch_row(ScanState* node) {
-  call_cpp([&] { get_state(node).engine_scan->fetch_row(node->ss_ScanTupleSlot); });
+  call_cpp([&] {
+    EngineScan& scan = *get_state(node).engine_scan;
+    scan.fetch_row(node->ss_ScanTupleSlot);
+    scan.check_settings(!TTS_EMPTY(node->ss_ScanTupleSlot));
+  });
   return node->ss_ScanTupleSlot;
 }
 

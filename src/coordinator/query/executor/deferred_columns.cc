@@ -37,6 +37,8 @@ struct Operand {
   Node* expression;
   // The column that has this value already, or 0.
   int column_number = 0;
+  // For the flag of a UNION ALL branch: the entry of that branch which the session computes again.
+  void* branch_target = nullptr;
 };
 
 // The functions down to make_case() are C-style code.
@@ -173,9 +175,17 @@ class ColumnExpansion {
       return transform_children(node, [&](Node* child) { return add_operands(child); });
     }
     const Operand& operand = operands_[as<Var>(node)->varattno - 1];
-    return call_postgres(
-        [&] { return make_column_reference(1, append_result_column(operand), node); });
+    return call_postgres([&] {
+      const int number = append_result_column(operand);
+      targets_.operand_numbers = lappend_int(targets_.operand_numbers, number);
+      if (operand.branch_target != nullptr) {
+        targets_.branch_targets = lappend(targets_.branch_targets, operand.branch_target);
+      }
+      return make_column_reference(1, number, node);
+    });
   }
+
+  [[nodiscard]] const DeferredTargets& get_targets() const { return targets_; }
 
  private:
   Node* make_operand(const QueryLevel& level, Node* expression, int column_number = 0) {
@@ -316,7 +326,9 @@ class ColumnExpansion {
       if (branch == nullptr || branch->query->setOperations != nullptr) return true;
       Node* value = expand_stable_column(*branch, column->varattno);
       if (value == nullptr || exprType(value) != column->vartype) return false;
-      return !append_branch(cases, *branch, value);
+      if (!append_branch(cases, *branch, value)) return true;
+      operands_.back().branch_target = list_nth(branch->query->targetList, column->varattno - 1);
+      return false;
     });
     Node* computed_value = make_operand(level, as_node(column), column->varattno);
     if (is_unsupported || cases == NIL || computed_value == nullptr) return nullptr;
@@ -330,6 +342,7 @@ class ColumnExpansion {
   int expansion_count_ = 0;
   std::deque<QueryLevel> levels_;
   std::vector<Operand> operands_;
+  DeferredTargets targets_;
 };
 
 }  // namespace
@@ -360,7 +373,7 @@ std::optional<DeferredColumns> defer_stable_columns(Query* query, const List* so
       expressions = lappend(expressions, expression);
     });
   }
-  return DeferredColumns{query, expressions};
+  return DeferredColumns{query, expressions, expansion.get_targets()};
 }
 
 }  // namespace mpp

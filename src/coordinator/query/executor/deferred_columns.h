@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/query/analysis/streamed_expressions.h"
 
 namespace mpp {
 
@@ -16,6 +16,7 @@ struct DeferredColumns {
   Query* operand_query;
   // One expression for each column of the original query. Its Vars are columns of `operand_query`.
   List* expressions;
+  DeferredTargets targets;
 };
 
 // Returns nothing if no column of `query` is deferred. `source_numbers` has the node numbers of its

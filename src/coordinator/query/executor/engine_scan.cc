@@ -13,6 +13,7 @@
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
 #include "coordinator/query/executor/rescans.h"
+#include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/query_settings.h"
@@ -165,6 +166,7 @@ void EngineScan::defer_columns() {
       defer_stable_columns(get_field<Query>(query_fields_, kQueryField), source_numbers);
   if (!columns) return;
   projection_ = std::make_unique<FetchProjection>(*columns, state_->ss);
+  deferred_targets_ = columns->targets;
   query_fields_ = call_postgres([&] { return list_copy(query_fields_); });
   lfirst(list_nth_cell(query_fields_, kQueryField)) = columns->operand_query;
   emit_all_columns();
@@ -599,6 +601,7 @@ void EngineScan::discard_rows() {
   stop_query();
   stored_batches_.reset();
   has_started_ = false;
+  setting_guard_.discard_values();
   plan_.reset();
 }
 
@@ -706,6 +709,27 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
     ResetExprContext(context);
     check_for_interrupts();
   }
+}
+
+void EngineScan::add_precomputed_expressions(StreamedExpressions& expressions) const {
+  if (is_key_read_ || selects_by_unique_key(&state_->ss.ps)) return;
+  if (query_fields_ != NIL) {
+    add_streamed_expressions(get_field<Query>(query_fields_, kQueryField), deferred_targets_,
+                             expressions);
+  }
+  foreach_ptr(Node, filter, node_->custom_exprs) {
+    const Oid relation_oid = RelationGetRelid(state_->ss.ss_currentRelation);
+    if (!call_postgres([&] { return is_index_condition(filter, relation_oid); })) {
+      expressions.conditions.push_back(filter);
+    }
+  }
+}
+
+void EngineScan::check_settings(bool has_row) {
+  if (is_key_read_) return;
+  setting_guard_.check_settings(has_row, !may_stop_early_, [&](StreamedExpressions& expressions) {
+    add_precomputed_expressions(expressions);
+  });
 }
 
 bool EngineScan::prefetch_rows(int64_t& remaining_row_count) {

@@ -11,6 +11,7 @@
 #include "coordinator/query/executor/batch_store.h"
 #include "coordinator/query/executor/fetch_projection.h"
 #include "coordinator/query/executor/postgres_statement.h"
+#include "coordinator/query/executor/setting_guard.h"
 #include "coordinator/query/executor/statement_context.h"
 #include "execution/operators/returned_rows.h"
 #include "planner/optimizer_input.h"
@@ -91,6 +92,10 @@ class EngineScan {
   // Called before a table that the statement reads is attached or detached. The binder could not
   // map its columns afterwards, so any later run uses PostgreSQL's plan of this moment.
   void save_postgres_plans();
+  // Adds the expressions that the engine evaluates ahead of the fetch of their row.
+  void add_precomputed_expressions(StreamedExpressions& expressions) const;
+  // Follows each fetch_row(). See SettingGuard::check_settings().
+  void check_settings(bool has_row);
   // Stops the query and releases PostgreSQL's resources.
   void finish();
 
@@ -183,6 +188,8 @@ class EngineScan {
   std::vector<DatumConverter> converters_;
   // Set if the query in `query_fields_` returns the operands of the scan's columns.
   std::unique_ptr<FetchProjection> projection_;
+  DeferredTargets deferred_targets_;
+  SettingGuard setting_guard_{state_->ss.ps};
   // Empty if all rows are needed.
   std::vector<int64_t> needed_locators_;
 

@@ -21,9 +21,12 @@ namespace {
 struct RunningStatement {
   Snapshot snapshot = nullptr;
   bool is_in_stable_function = false;
+  std::optional<EffectSource> find_effect;
+  std::optional<Effect> effect;
 };
 
 RunningStatement running_statement;
+uint64_t statement_run_count = 0;
 // For each tracked call that is running: the snapshot of its caller's statement.
 std::vector<Snapshot> caller_snapshots;
 // The function that the executor is about to look up.
@@ -80,9 +83,11 @@ bool find_single_run(const PlannedStmt& statement, Plan* plan, const Plan* node)
 
 }  // namespace
 
-void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run) {
+void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run,
+                         std::optional<EffectSource> find_effect) {
+  ++statement_run_count;
   const RunningStatement enclosing_statement = running_statement;
-  running_statement = {snapshot, snapshot == enclosing_statement.snapshot};
+  running_statement = {snapshot, snapshot == enclosing_statement.snapshot, find_effect};
   PG_TRY();
   {
     run();
@@ -93,6 +98,14 @@ void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run) {
   }
   PG_END_TRY();
 }
+
+Effect find_running_effect() {
+  if (!running_statement.find_effect) return Effect::kAny;
+  if (!running_statement.effect) running_statement.effect = (*running_statement.find_effect)();
+  return *running_statement.effect;
+}
+
+uint64_t get_statement_run_count() { return statement_run_count; }
 
 void track_utility_run(const Node* statement, absl::FunctionRef<void()> run) {
   const bool evaluates_rows =

@@ -51,16 +51,22 @@ bool fits_integer_type(TypeId type_id, int64_t value) {
                                                                  : std::in_range<int16_t>(value));
 }
 
+// Returns the column and the other operand of a binary operator, or nulls if it has no column.
+std::pair<const Var*, Node*> split_comparison(Node* filter) {
+  if (!IsA(filter, OpExpr) || list_length(castNode(OpExpr, filter)->args) != 2) return {};
+  Node* left = as_node(linitial(castNode(OpExpr, filter)->args));
+  Node* right = as_node(lsecond(castNode(OpExpr, filter)->args));
+  if (!IsA(strip_relabeling(left), Var)) std::swap(left, right);
+  if (!IsA(strip_relabeling(left), Var)) return {};
+  return {castNode(Var, strip_relabeling(left)), right};
+}
+
 // Adds the value if `filter` has the form `column = constant`, for a column of a unique key.
 bool evaluate_equality(PlanState* node, const TableSchema& schema, Node* filter,
                        std::map<ColumnNumber, Vector>& values) {
-  if (!IsA(filter, OpExpr) || list_length(castNode(OpExpr, filter)->args) != 2) return false;
+  const auto [column, right] = split_comparison(filter);
+  if (column == nullptr) return false;
   const auto* operation = castNode(OpExpr, filter);
-  auto* left = static_cast<Node*>(linitial(operation->args));
-  auto* right = static_cast<Node*>(lsecond(operation->args));
-  if (!IsA(strip_relabeling(left), Var)) std::swap(left, right);
-  if (!IsA(strip_relabeling(left), Var)) return false;
-  const Var* column = castNode(Var, strip_relabeling(left));
   const auto has_column = [&](const UniqueKey& key) {
     return std::ranges::count(key.columns, column->varattno) != 0;
   };
@@ -95,6 +101,26 @@ std::optional<Datum> evaluate_constant(PlanState* node, Node* constant) {
         ExecEvalExprSwitchContext(ExecInitExpr(expression, node), node->ps_ExprContext, &is_null);
     return is_null ? std::nullopt : std::optional(datum);
   });
+}
+
+bool selects_by_unique_key(PlanState* node) {
+  const auto* scan = as<CustomScan>(node->plan);
+  if (!IsA(scan, CustomScan) || scan->methods != &kTableScanMethods) return false;
+  std::vector<ColumnNumber> columns;
+  foreach_ptr(Node, filter, scan->custom_exprs) {
+    const auto [column, value] = split_comparison(filter);
+    if (column != nullptr && is_constant(value) &&
+        is_default_equality(castNode(OpExpr, filter), column->vartype)) {
+      columns.push_back(column->varattno);
+    }
+  }
+  const auto is_compared = [&](ColumnNumber column) {
+    return std::ranges::count(columns, column) > 0;
+  };
+  return !columns.empty() &&
+         std::ranges::any_of(
+             describe_table(as<ScanState>(node)->ss_currentRelation)->schema.unique_keys,
+             [&](const UniqueKey& key) { return std::ranges::all_of(key.columns, is_compared); });
 }
 
 std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation) {

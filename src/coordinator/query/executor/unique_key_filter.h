@@ -24,6 +24,10 @@ struct UniqueKeyFilter {
 // PostgresError.
 std::optional<Datum> evaluate_constant(PlanState* node, Node* constant);
 
+// Returns whether `node` is a table scan that compares all columns of a unique key with constants,
+// whatever other filters it has. Throws Error or PostgresError.
+bool selects_by_unique_key(PlanState* node);
+
 // Returns nullopt unless `node` is such a scan of `relation`. Throws Error or PostgresError.
 std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation);
 // Returns nullopt unless the conjuncts `filters` of a scan of `table` are such a filter. `node`

@@ -4,6 +4,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/analysis/setting_changes.h"
+#include "coordinator/query/analysis/streamed_expressions.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/planning/distributed_subplan.h"
@@ -52,29 +53,6 @@ bool can_push_down(PlannerInfo* root, RelOptInfo* relation, RestrictInfo* restri
   }
   const Oid relation_oid = planner_rt_fetch(relation->relid, root)->relid;
   return call_cpp([&] { return can_filter_on_nodes(relation_oid, clause, is_error_allowed); });
-}
-
-// Returns whether `clause` compares an indexed column with a value that an index scan of a heap
-// table would compute only once.
-bool is_index_condition(Node* clause, Oid relation_oid) {
-  const bool has_array = IsA(clause, ScalarArrayOpExpr);
-  if (!has_array && !IsA(clause, OpExpr)) return false;
-  const Oid operator_oid =
-      has_array ? as<ScalarArrayOpExpr>(clause)->opno : as<OpExpr>(clause)->opno;
-  List* operands = has_array ? as<ScalarArrayOpExpr>(clause)->args : as<OpExpr>(clause)->args;
-  if (get_op_index_interpretation(operator_oid) == NIL || get_oprrest(operator_oid) == F_NEQSEL ||
-      list_length(pull_var_clause(clause, PVC_RECURSE_PLACEHOLDERS)) != 1) {
-    return false;
-  }
-  Relation table = table_open(relation_oid, NoLock);
-  const Bitmapset* columns = RelationGetIndexAttrBitmap(table, INDEX_ATTR_BITMAP_HOT_BLOCKING);
-  table_close(table, NoLock);
-  foreach_ptr(Node, operand, operands) {
-    Node* value = IsA(operand, RelabelType) ? as_node(as<RelabelType>(operand)->arg) : operand;
-    if (!IsA(value, Var)) continue;
-    return bms_is_member(as<Var>(value)->varattno - FirstLowInvalidHeapAttributeNumber, columns);
-  }
-  return false;
 }
 
 // Returns the columns that `expressions` read, with SelfItemPointerAttributeNumber for ctid.
