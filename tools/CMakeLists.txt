@@ -17,7 +17,7 @@ target_include_directories(mppctl PRIVATE . ../src)
 target_compile_options(mppctl PRIVATE -O1)
 target_compile_definitions(mppctl PRIVATE MPP_VERSION="${PROJECT_VERSION}"
                                           MPP_SERVER_PROGRAMS="${server_programs}")
-target_link_libraries(mppctl PRIVATE absl::cleanup absl::strings CLI11::CLI11 fmt::fmt mpp_storage
+target_link_libraries(mppctl PRIVATE absl::cleanup absl::strings CLI11::CLI11 fmt::fmt mpp_engine
                       nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::LIBPQ
                       Threads::Threads tomlplusplus::tomlplusplus)
 if(MPP_SANITIZE MATCHES address)

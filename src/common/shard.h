@@ -26,6 +26,7 @@ inline constexpr ReplicaId kInitialReplicaId = 1;
 // Names a replica in a request to its node. The node refuses the request unless it holds a complete
 // replica of the shard with exactly this replica id.
 struct ShardReplica {
+  static constexpr size_t kFixedFieldCount = 2;
   ShardId shard_id = kInvalidShardId;
   ReplicaId replica_id = 0;
 
@@ -34,6 +35,7 @@ struct ShardReplica {
 
 // Names a replica of a given shard within the cluster.
 struct ReplicaLocation {
+  static constexpr size_t kFixedFieldCount = 2;
   NodeIndex node_index = 0;
   ReplicaId replica_id = 0;
 
@@ -42,6 +44,7 @@ struct ReplicaLocation {
 
 // The hash buckets from `begin` up to, but not including, `end`. Empty for kReplicatedShardId.
 struct BucketRange {
+  static constexpr size_t kFixedFieldCount = 2;
   uint32_t begin = 0;
   uint32_t end = 0;
 

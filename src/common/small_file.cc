@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct StoredContent {
+  static constexpr size_t kFixedFieldCount = 2;
   uint64_t checksum = 0;
   std::string content;
 };

@@ -74,6 +74,7 @@ struct PrepareTransactionReply {
 };
 
 struct TransactionOutcome {
+  static constexpr size_t kFixedFieldCount = 2;
   Gxid gxid = kInvalidGxid;
   bool is_committed = false;
 };

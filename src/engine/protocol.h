@@ -40,6 +40,7 @@ using ControlBody =
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.
 struct ControlMessage {
+  static constexpr size_t kFixedFieldCount = 2;
   // Repeated in the reply; 0 for a notification, which has none.
   uint64_t request_id = 0;
   ControlBody body;

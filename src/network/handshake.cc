@@ -21,6 +21,7 @@ constexpr std::array<char, 4> kMagic = {'P', 'M', 'P', 'P'};
 
 // The first two fields are the same in all versions.
 struct Hello {
+  static constexpr size_t kFixedFieldCount = 6;
   std::array<char, 4> magic = kMagic;
   uint32_t version = kProtocolVersion;
   NodeIndex node_index = 0;

@@ -20,6 +20,7 @@ struct Endpoint {
 // While a data node has a connection to a coordinator, it accepts another one only from the same
 // dispatcher or from a promoted standby. A replaced or cloned coordinator thus disturbs nothing.
 struct CoordinatorIdentity {
+  static constexpr size_t kFixedFieldCount = 2;
   // Increases with every promotion.
   uint32_t timeline = 0;
   // Identifies one run of the dispatcher.

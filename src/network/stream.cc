@@ -32,6 +32,7 @@ enum class StreamEvent : uint8_t {
 
 // Ends every stream message, so that a payload is sent and received without being moved.
 struct Trailer {
+  static constexpr size_t kFixedFieldCount = 4;
   ExchangeId exchange_id;
   StreamEvent event = StreamEvent::kPayload;
   // In this message.

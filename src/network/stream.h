@@ -15,6 +15,7 @@ namespace mpp {
 
 // Never reused. `sequence` increases within a session.
 struct QueryId {
+  static constexpr size_t kFixedFieldCount = 2;
   uint64_t session_id = 0;
   uint64_t sequence = 0;
 
@@ -23,6 +24,7 @@ struct QueryId {
 
 // One exchange: a stream from every sender to every receiver.
 struct ExchangeId {
+  static constexpr size_t kFixedFieldCount = 2;
   QueryId query_id;
   uint32_t plan_node_id = 0;
 

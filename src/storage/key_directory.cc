@@ -32,11 +32,20 @@ constexpr uint32_t kMaxSortedKeyCount = 4096;
 constexpr size_t kMaxNumberedKeyCount = size_t{1} << kEntryNumberBitCount;
 
 struct TableDescription {
+  static constexpr size_t kFixedFieldCount = 3;
   KeyDirectoryOwner owner;
   // By member number.
   std::vector<uint64_t> durable_ids;
   uint64_t row_count = 0;
 };
+
+using DescriptionFormat = PositionalFormat<FirstFields<KeyDirectoryOwner, 3>,
+                                           FirstFields<ColumnSchema, 3>, FirstFields<Type, 3>>;
+
+TableDescription read_description(const KeyHashTable& table) {
+  return deserialize<TableDescription>(table.get_description(), sqlstate::kDataCorrupted,
+                                       DescriptionFormat());
+}
 
 void sort_and_deduplicate(std::vector<uint64_t>& values) {
   if (values.size() > 1) hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
@@ -131,7 +140,7 @@ class KeyDirectory::Builder {
     for (const Input& input : inputs_) ids_by_durable_id[input.durable_id] = input.segment_id;
     ids_by_durable_id[0] = 0;
     for (const auto& table : options_.recovered_tables) {
-      const auto description = deserialize<TableDescription>(table->get_description());
+      const auto description = read_description(*table);
       HashedSegments& hashed = tables_.emplace_back(table);
       hashed.row_count = description.row_count;
       for (const uint64_t durable_id : description.durable_ids) {
@@ -179,7 +188,7 @@ class KeyDirectory::Builder {
       hashed.segment_ids.push_back(member->segment_id);
       description.durable_ids.push_back(member->durable_id);
     }
-    content_.description = serialize(description);
+    content_.description = serialize(description, DescriptionFormat());
     const bool has_file = options_.allocate_path && hashed.row_count >= kMinStoredRowCount;
     hashed.table = std::make_shared<KeyHashTable>(
         std::exchange(content_, {}), has_file ? options_.allocate_path(5 * hashed.row_count) : "");
@@ -202,7 +211,7 @@ KeyDirectory::KeyDirectory(KeyDirectoryOwner owner, std::span<const Input> input
 }
 
 KeyDirectoryOwner KeyDirectory::read_owner(const KeyHashTable& table) {
-  return ByteReader(table.get_description()).read<KeyDirectoryOwner>();
+  return read_description(table).owner;
 }
 
 bool KeyDirectory::has_columns(std::span<const ColumnSchema> columns) const {

@@ -23,10 +23,14 @@ constexpr int kBucketBitExcess = 8;
 
 // The last bytes of a file.
 struct Trailer {
+  static constexpr size_t kFixedFieldCount = 3;
   uint64_t footer_byte_count = 0;
   uint32_t footer_checksum = 0;
   uint32_t format_version = 2;
 };
+
+template <typename Footer>
+using FooterFormat = PositionalFormat<FirstFields<Footer, 3>, FirstFields<ByteRange, 2>>;
 
 }  // namespace
 
@@ -84,7 +88,7 @@ KeyHashTable::KeyHashTable(const Content& content, std::filesystem::path path)
     resident_memory_.charge_bytes(byte_count);
   } else {
     // The file is not synced. The checksums reveal what a crash has lost.
-    const std::string footer = serialize(footer_);
+    const std::string footer = serialize(footer_, FooterFormat<Footer>());
     file << footer << serialize(Trailer{footer.size(), compute_checksum(footer)});
     file.close();
     source_ = std::make_unique<SegmentSource>(file_.path, SegmentSource::FileOptions());
@@ -109,7 +113,8 @@ KeyHashTable::KeyHashTable(std::filesystem::path path)
   if (compute_checksum(footer.get_view()) != trailer.footer_checksum) {
     throw_corruption(source_->get_name(), "checksum mismatch in the footer");
   }
-  footer_ = deserialize<Footer>(footer.get_view(), sqlstate::kDataCorrupted);
+  footer_ =
+      deserialize<Footer>(footer.get_view(), sqlstate::kDataCorrupted, FooterFormat<Footer>());
   pages_ = std::vector<CacheSlot<Page>>(footer_.pages.size());
   resident_memory_.charge_bytes(std::span(pages_).size_bytes());
 }

@@ -14,6 +14,7 @@ using StorageId = uint64_t;
 
 // Identifies the rows of one storage in one replica of a shard.
 struct TableId {
+  static constexpr size_t kFixedFieldCount = 2;
   ShardReplica replica;
   StorageId storage_id = 0;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/serialization.h"
+#include "engine/control/cluster_layout.h"
 #include "mppctl/backup_wal.h"
 #include "mppctl/data_directory.h"
 
@@ -18,7 +19,7 @@ std::string get_layout_path() {
   return fmt::format("{}/{}", kBackupCoordinatorName, kLayoutFilePath);
 }
 
-// src/coordinator/cluster/README.md describes the file. The layout begins with the shard map.
+// src/coordinator/cluster/README.md describes the file.
 mpp::ShardMap read_layout_file(const fs::path& path) {
   constexpr size_t kBlockBytes = 8192;
   constexpr size_t kPageHeaderBytes = 24;
@@ -31,7 +32,7 @@ mpp::ShardMap read_layout_file(const fs::path& path) {
   std::string bytes;
   for (size_t number = first_block; bytes.size() < byte_count; number += 2)
     bytes += read_block(number);
-  return mpp::ByteReader(bytes).read<mpp::ShardMap>();
+  return mpp::decode_layout(format_version, std::string_view(bytes).substr(0, byte_count)).map;
 }
 
 bool has_layout_change_in_wal(const fs::path& backup_directory) {

@@ -8,10 +8,28 @@
 #include "common/serialization.h"
 
 namespace mpp {
+namespace {
+
+using Version2Format = PositionalFormat<FirstFields<ClusterLayout, 7>, FirstFields<ShardMap, 3>,
+                                        FirstFields<Shard, 4>, FirstFields<ClusterNode, 5>>;
+
+}  // namespace
+
+ClusterLayout decode_layout(uint32_t format_version, std::string_view bytes) {
+  if (format_version == 2)
+    return deserialize<ClusterLayout>(bytes, sqlstate::kDataCorrupted, Version2Format());
+  if (format_version != kLayoutFormatVersion) {
+    throw_error(
+        sqlstate::kDataCorrupted,
+        "the cluster layout has format version {}, but this build reads only versions 2 to {}",
+        format_version, kLayoutFormatVersion);
+  }
+  return deserialize<ClusterLayout>(bytes, sqlstate::kDataCorrupted);
+}
 
 uint64_t hash_node_list(std::vector<ClusterNode> nodes) {
   for (ClusterNode& node : nodes) node.is_drained = false;
-  const std::string bytes = serialize(nodes);
+  const std::string bytes = serialize(nodes, Version2Format());
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 

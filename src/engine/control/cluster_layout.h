@@ -38,9 +38,17 @@ struct ClusterLayout {
   uint64_t first_vote_number = 0;
   // True until all nodes have assigned their tables of format version 1 to shards.
   bool is_upgrade_pending = false;
+  // The active cluster version; 0 in a layout of a release before 0.3.0.
+  uint32_t cluster_version = 0;
 
   bool operator==(const ClusterLayout&) const = default;
 };
+
+// The format of serialize(ClusterLayout).
+inline constexpr uint32_t kLayoutFormatVersion = 3;
+
+// Also reads format version 2. Throws Error(kDataCorrupted).
+ClusterLayout decode_layout(uint32_t format_version, std::string_view bytes);
 
 // Depends on the names, addresses and zones. Part of the on-disk format.
 uint64_t hash_node_list(std::vector<ClusterNode> nodes);

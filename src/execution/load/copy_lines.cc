@@ -14,6 +14,7 @@ constexpr size_t kSpareCapacity = 256;
 constexpr std::string_view kEndMarker = "\\.";
 
 struct ChunkTrailer {
+  static constexpr size_t kFixedFieldCount = 2;
   uint64_t sequence;
   LineEnd line_end;
 };

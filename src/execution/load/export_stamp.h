@@ -9,6 +9,7 @@
 namespace mpp {
 
 struct ExportStamp {
+  static constexpr size_t kFixedFieldCount = 2;
   uint64_t export_id = 0;
   uint32_t file_count = 0;
 };

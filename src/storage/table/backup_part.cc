@@ -81,7 +81,7 @@ void copy_shard_records(const fs::path& source, const fs::path& target,
     if (record_id == kDigestRecordId) return;
     Record record = decode_record(record_id, value);
     if (!restrict_to_shards(record, shard_ids)) return;
-    const std::string bytes = serialize(std::tie(kRecordFormatVersion, record));
+    const std::string bytes = encode_record(record);
     file << serialize(std::tuple(htobe16(2), htobe32(sizeof record_id), htobe64(record_id),
                                  htobe32(bytes.size())))
          << bytes;

@@ -27,8 +27,10 @@ struct RecordDigest {
     hash_sum -= hash;
   }
   [[nodiscard]] std::string encode_value() const {
+    // Stored digests are compared as bytes, so this does not follow kRecordFormatVersion.
+    constexpr uint8_t kFormatVersion = 2;
     constexpr uint8_t kKind = 255;
-    return serialize(std::tuple(kRecordFormatVersion, kKind, record_count, hash_sum, generation));
+    return serialize(std::tuple(kFormatVersion, kKind, record_count, hash_sum, generation));
   }
 
   uint64_t record_count = 0;

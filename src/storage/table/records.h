@@ -20,7 +20,7 @@
 
 namespace mpp {
 
-inline constexpr uint8_t kRecordFormatVersion = 2;
+inline constexpr uint8_t kRecordFormatVersion = 3;
 
 using RecordId = uint64_t;
 inline constexpr RecordId kInvalidRecordId = 0;
@@ -122,8 +122,8 @@ using Record = std::variant<NodeRecord, CoverageRecord, PreparedRecord, TableRec
                             DeletionRecord, ReplicaRecord>;
 
 std::string encode_record(const Record& record);
-// Also reads format version 1. Throws Error(kDataCorrupted) on malformed input or an unknown format
-// version.
+// Also reads format versions 1 and 2. Throws Error(kDataCorrupted) on malformed input or an unknown
+// format version.
 Record decode_record(RecordId record_id, std::string_view value);
 
 // Roaring's portable format.

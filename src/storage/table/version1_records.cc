@@ -56,6 +56,11 @@ struct Version1Deletion {
 using Version1Record = std::variant<Version1Node, CoverageRecord, Version1Prepared, Version1Table,
                                     Version1Segment, Version1Deletion>;
 
+using Version1Format =
+    PositionalRecordFormat<FirstFields<Version1Node, 7>, FirstFields<Version1Prepared, 4>,
+                           FirstFields<Version1Table, 3>, FirstFields<Version1Segment, 14>,
+                           FirstFields<Version1Deletion, 4>>;
+
 TableId make_table_id(StorageId storage_id) { return {kVersion1Replica, storage_id}; }
 
 Record convert_record(const Version1Node& old) {
@@ -109,8 +114,9 @@ Record convert_record(const Version1Deletion& old) {
 }  // namespace
 
 Record convert_version1_record(std::string_view value) {
-  return std::visit([](const auto& old) { return convert_record(old); },
-                    deserialize<Version1Record>(value.substr(1), sqlstate::kDataCorrupted));
+  return std::visit(
+      [](const auto& old) { return convert_record(old); },
+      deserialize<Version1Record>(value.substr(1), sqlstate::kDataCorrupted, Version1Format()));
 }
 
 }  // namespace mpp

@@ -5,23 +5,36 @@
 #include "common/small_file.h"
 
 namespace mpp {
+namespace {
+
+constexpr uint32_t kFormatVersion = 3;
+
+using Version2Format = PositionalFormat<FirstFields<CoordinatorState, 5>,
+                                        FirstFields<ElectionRecord, 2>, FirstFields<Voter, 3>>;
+
+}  // namespace
 
 std::optional<CoordinatorState> read_coordinator_state(
     const std::filesystem::path& data_directory) {
   const std::optional<std::string> content =
       read_small_file(data_directory / kCoordinatorStateFileName);
   if (!content) return std::nullopt;
-  const uint32_t expected_version = CoordinatorState().format_version;
-  if (const auto version = ByteReader(*content).read<uint32_t>(); version != expected_version) {
-    throw_error(sqlstate::kDataCorrupted, "file \"{}\" has format version {}, not {}",
-                kCoordinatorStateFileName, version, expected_version);
+  ByteReader reader(*content, sqlstate::kDataCorrupted);
+  const auto version = reader.read<uint32_t>();
+  const std::string_view bytes = reader.get_remaining_bytes();
+  if (version == 2)
+    return deserialize<CoordinatorState>(bytes, sqlstate::kDataCorrupted, Version2Format());
+  if (version != kFormatVersion) {
+    throw_error(sqlstate::kDataCorrupted, "file \"{}\" has format version {}, not 2 or {}",
+                kCoordinatorStateFileName, version, kFormatVersion);
   }
-  return deserialize<CoordinatorState>(*content, sqlstate::kDataCorrupted);
+  return deserialize<CoordinatorState>(bytes, sqlstate::kDataCorrupted);
 }
 
 void write_coordinator_state(const std::filesystem::path& data_directory,
                              const CoordinatorState& state) {
-  write_small_file(data_directory / kCoordinatorStateFileName, serialize(state));
+  write_small_file(data_directory / kCoordinatorStateFileName,
+                   serialize(std::tie(kFormatVersion, state)));
 }
 
 }  // namespace mpp

@@ -16,7 +16,6 @@ enum class CoordinatorRole : uint8_t {
 
 // What a coordinator or a standby stores in its data directory.
 struct CoordinatorState {
-  uint32_t format_version = 2;
   // The application_name with which this data directory streams WAL. Each copy has its own.
   std::string own_name;
   CoordinatorRole role = CoordinatorRole::kAlone;

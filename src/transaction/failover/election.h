@@ -32,6 +32,7 @@ struct ElectionRecord {
 
 // A point in the coordinator's history.
 struct CommitProgress {
+  static constexpr size_t kFixedFieldCount = 2;
   uint64_t next_gxid = 0;
   uint64_t wal_position = 0;
 

@@ -6,6 +6,22 @@
 #include "common/small_file.h"
 
 namespace mpp {
+namespace {
+
+// A file of releases up to 0.2.1 starts with its vote count instead. They refuse this count.
+constexpr std::string_view kFormatMarker = "\3\377\377\377";
+
+std::vector<VoteRequest> read_votes(const std::filesystem::path& path) {
+  using Votes = std::vector<VoteRequest>;
+  const std::optional<std::string> content = read_small_file(path);
+  if (!content) return {};
+  if (content->starts_with(kFormatMarker))
+    return deserialize<Votes>(content->substr(kFormatMarker.size()), sqlstate::kDataCorrupted);
+  return deserialize<Votes>(*content, sqlstate::kDataCorrupted,
+                            PositionalFormat<FirstFields<VoteRequest, 3>>());
+}
+
+}  // namespace
 
 bool has_old_disk(const VoteRequest& request, CommitProgress known_progress) {
   const CommitProgress progress = request.disk_progress.value_or(known_progress);
@@ -16,8 +32,7 @@ bool has_old_disk(const VoteRequest& request, CommitProgress known_progress) {
 // No vote is ever removed, because a server may return with an election record of any age.
 Candidate cast_vote(const std::filesystem::path& path, const VoteRequest& request,
                     CommitProgress known_progress) {
-  std::vector<VoteRequest> votes;
-  if (const auto content = read_small_file(path)) votes = deserialize<decltype(votes)>(*content);
+  std::vector<VoteRequest> votes = read_votes(path);
   auto vote = std::ranges::find(votes, request.election_id, &VoteRequest::election_id);
   // An old disk may have the record of an election that its server has won since.
   if ((vote == votes.end() || vote->candidate == request.candidate) &&
@@ -26,7 +41,7 @@ Candidate cast_vote(const std::filesystem::path& path, const VoteRequest& reques
   }
   if (vote == votes.end()) vote = votes.insert(vote, request);
   // An earlier attempt may have failed after the rename, so an existing vote is flushed too.
-  write_small_file(path, serialize(votes));
+  write_small_file(path, std::string(kFormatMarker) + serialize(votes));
   return vote->candidate;
 }
 

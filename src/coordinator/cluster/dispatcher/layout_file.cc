@@ -20,12 +20,11 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
-
 bool has_mirrored_layout = false;
 
 // The content of block 0.
 struct Header {
+  static constexpr size_t kFixedFieldCount = 3;
   uint32_t format_version = 0;
   PayloadLocation payload;
   // By node index: the quorum nodes, while they differ from the layout's nodes with replicas.
@@ -44,7 +43,7 @@ uint64_t flush_header(const Header& header) {
 }
 
 uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes = {}) {
-  Header header{kFormatVersion,
+  Header header{kLayoutFormatVersion,
                 write_payload(kLayoutFileNumber, read_header().payload, serialize(layout))};
   if (quorum_nodes != list_nodes_with_replicas(layout.map)) {
     for (const NodeIndex index : quorum_nodes) header.is_previous_node[index] = true;
@@ -76,18 +75,13 @@ ClusterLayout make_first_layout() {
 
 void create_layout() {
   if (read_header().format_version == 0) check_file_has_no_payload(kLayoutFileNumber);
-  flush_header({kFormatVersion});
+  flush_header({kLayoutFormatVersion});
   write_layout(make_first_layout());
 }
 
 ClusterLayout read_layout() {
   const Header header = read_header();
-  if (header.format_version != kFormatVersion) {
-    throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not {}",
-                kLayoutFileNumber, header.format_version, kFormatVersion);
-  }
-  return deserialize<ClusterLayout>(read_payload(kLayoutFileNumber, header.payload),
-                                    sqlstate::kDataCorrupted);
+  return decode_layout(header.format_version, read_payload(kLayoutFileNumber, header.payload));
 }
 
 }  // namespace

@@ -47,6 +47,7 @@ void write_block(RelFileNumber file_number, BlockNumber block_number, std::strin
 // Successive payloads alternate between the odd and the even blocks, so the one WAL record that
 // changes the header replaces the whole payload.
 struct PayloadLocation {
+  static constexpr size_t kFixedFieldCount = 2;
   // 1 or 2; 0 if no payload is stored.
   BlockNumber first_block = 0;
   uint64_t byte_count = 0;

@@ -28,6 +28,7 @@ constexpr uint32_t kFormatVersion = 1;
 
 // The content of block 0.
 struct Header {
+  static constexpr size_t kFixedFieldCount = 2;
   uint32_t format_version = 0;
   PayloadLocation payload;
 };
