@@ -33,7 +33,8 @@ void SegmentCatalog::add_segment(SegmentId segment_id, const StoredSegment& stor
                        std::move(bounds));
   update_stamps(segment_id, versions);
   // Cleanup visits only stamped segments, and must remove this one.
-  if (versions.get_dead_count() == metadata.row_count) set_last_stamp(segment_id, UINT64_MAX);
+  if (versions.get_dead_count() == metadata.row_count)
+    set_stamp_range(segment_id, UINT64_MAX, UINT64_MAX);
 }
 
 void SegmentCatalog::release_positions(SegmentId segment_id, const RowVersions& versions) {
@@ -47,17 +48,21 @@ void SegmentCatalog::update_rows(SegmentId segment_id, const StoredSegment& stor
 }
 
 void SegmentCatalog::update_stamps(SegmentId segment_id, const RowVersions& versions) {
+  Gxid first_stamp = UINT64_MAX;
   Gxid last_stamp = std::max(kFrozenGxid, versions.get_owner());
   for (const StampedPositions* stamps : {&versions.get_insertions(), &versions.get_deletions()}) {
-    if (!stamps->empty()) last_stamp = std::max(last_stamp, stamps->rbegin()->first);
+    const auto first = stamps->upper_bound(kFrozenGxid);
+    if (first == stamps->end()) continue;
+    first_stamp = std::min(first_stamp, first->first);
+    last_stamp = std::max(last_stamp, stamps->rbegin()->first);
   }
-  set_last_stamp(segment_id, last_stamp);
+  set_stamp_range(segment_id, first_stamp, last_stamp);
   for (auto& segment_ids : merge_candidate_ids_) segment_ids.insert(segment_id);
 }
 
 void SegmentCatalog::remove_segment(SegmentId segment_id) {
   tree_.erase_segment(segment_id);
-  set_last_stamp(segment_id, kFrozenGxid);
+  set_stamp_range(segment_id, kFrozenGxid, kFrozenGxid);
   for (auto& segment_ids : merge_candidate_ids_) segment_ids.erase(segment_id);
 }
 
@@ -65,18 +70,37 @@ std::vector<SegmentId> SegmentCatalog::list_stamped_segments(Gxid min_gxid) cons
   std::vector<SegmentId> segment_ids;
   for (auto entry = segments_by_last_stamp_.lower_bound({min_gxid, 0});
        entry != segments_by_last_stamp_.end(); ++entry) {
-    segment_ids.push_back(entry->second);
+    segment_ids.push_back(entry->first.second);
   }
   return segment_ids;
 }
 
-void SegmentCatalog::set_last_stamp(SegmentId segment_id, Gxid gxid) {
+std::vector<SegmentId> SegmentCatalog::list_segments_stamped_between(
+    const DistributedSnapshot& snapshot, Gxid end_gxid) const {
+  std::vector<SegmentId> segment_ids;
+  // The highest gxid up to the current entry's last stamp that `snapshot` does not see.
+  Gxid unseen_gxid = snapshot.get_xmin();
+  auto next_running = snapshot.running_gxids.begin();
+  for (auto entry = segments_by_last_stamp_.lower_bound({unseen_gxid, 0});
+       entry != segments_by_last_stamp_.end(); ++entry) {
+    const auto [last_stamp, segment_id] = entry->first;
+    const Gxid first_stamp = entry->second;
+    while (next_running != snapshot.running_gxids.end() && *next_running <= last_stamp) {
+      unseen_gxid = *next_running++;
+    }
+    if (last_stamp >= snapshot.xmax) unseen_gxid = last_stamp;
+    if (first_stamp <= unseen_gxid && first_stamp < end_gxid) segment_ids.push_back(segment_id);
+  }
+  return segment_ids;
+}
+
+void SegmentCatalog::set_stamp_range(SegmentId segment_id, Gxid first_stamp, Gxid last_stamp) {
   if (const auto entry = last_stamps_.extract(segment_id)) {
     segments_by_last_stamp_.erase({entry.mapped(), segment_id});
   }
-  if (gxid == kFrozenGxid) return;
-  last_stamps_.emplace(segment_id, gxid);
-  segments_by_last_stamp_.emplace(gxid, segment_id);
+  if (last_stamp == kFrozenGxid) return;
+  last_stamps_.emplace(segment_id, last_stamp);
+  segments_by_last_stamp_.emplace(std::pair(last_stamp, segment_id), first_stamp);
 }
 
 }  // namespace mpp

@@ -38,6 +38,9 @@ class SegmentCatalog {
                                                 RowVersions::HiddenRows hidden) const;
   // Returns the segments with an owner or an unfrozen stamp of at least `min_gxid`.
   [[nodiscard]] std::vector<SegmentId> list_stamped_segments(Gxid min_gxid) const;
+  // Returns the segments that may have a stamp below `end_gxid` that `snapshot` does not see.
+  [[nodiscard]] std::vector<SegmentId> list_segments_stamped_between(
+      const DistributedSnapshot& snapshot, Gxid end_gxid) const;
 
   // The segments that have changed since the merges of that size last dismissed them.
   [[nodiscard]] std::vector<SegmentId> list_merge_candidates(MergeSize size) const {
@@ -49,13 +52,14 @@ class SegmentCatalog {
   }
 
  private:
-  void set_last_stamp(SegmentId segment_id, Gxid gxid);
+  void set_stamp_range(SegmentId segment_id, Gxid first_stamp, Gxid last_stamp);
 
   ShardId shard_id_;
   SegmentTree tree_;
   // These two have the same entries: the highest stamp of each segment, unless it is frozen.
   absl::btree_map<SegmentId, Gxid> last_stamps_;
-  absl::btree_set<std::pair<Gxid, SegmentId>> segments_by_last_stamp_;
+  // The value is the lowest unfrozen stamp.
+  absl::btree_map<std::pair<Gxid, SegmentId>, Gxid> segments_by_last_stamp_;
   std::array<absl::btree_set<SegmentId>, 2> merge_candidate_ids_;
 };
 

@@ -291,8 +291,8 @@ std::vector<Gxid> Table::find_finished_writers(const DistributedSnapshot& snapsh
 }
 
 std::vector<SegmentId> Table::list_changed_segments(const DistributedSnapshot& snapshot,
-                                                    Gxid gxid) const {
-  std::vector<SegmentId> segment_ids = catalog_.list_stamped_segments(snapshot.get_xmin());
+                                                    Gxid end_gxid, Gxid gxid) const {
+  std::vector<SegmentId> segment_ids = catalog_.list_segments_stamped_between(snapshot, end_gxid);
   if (const auto writer = writers_.find(gxid); writer != writers_.end()) {
     segment_ids.insert(segment_ids.end(), writer->second.begin(), writer->second.end());
   }
@@ -311,14 +311,15 @@ ShardSnapshot Table::capture(const TransactionContext& transaction) const {
         catalog_.describe_segment(segment_id, *entry->second.stored, std::move(hidden)));
   };
   // In all other segments, the statement sees exactly the committed changes.
-  std::ranges::for_each(list_changed_segments(transaction.snapshot, transaction.gxid),
+  std::ranges::for_each(list_changed_segments(transaction.snapshot, UINT64_MAX, transaction.gxid),
                         apply_snapshot);
   return result;
 }
 
 std::array<ShardSnapshot, 2> Table::capture_changes(const DistributedSnapshot& from_snapshot,
                                                     const TransactionContext& transaction) const {
-  std::vector<SegmentId> segment_ids = list_changed_segments(from_snapshot, transaction.gxid);
+  std::vector<SegmentId> segment_ids =
+      list_changed_segments(from_snapshot, transaction.snapshot.xmax, transaction.gxid);
   std::ranges::sort(segment_ids);
   segment_ids.erase(std::ranges::unique(segment_ids).begin(), segment_ids.end());
   ShardSnapshot deleted_rows{.change_sign = -1};

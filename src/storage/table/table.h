@@ -133,10 +133,10 @@ class Table {
   }
 
  private:
-  // Returns the segments that `gxid` has written, and those that may have a stamp that `snapshot`
-  // does not see. The list may have duplicates and removed segments.
+  // Returns the segments that `gxid` has written, and those that may have a stamp below `end_gxid`
+  // that `snapshot` does not see. The list may have duplicates and removed segments.
   [[nodiscard]] std::vector<SegmentId> list_changed_segments(const DistributedSnapshot& snapshot,
-                                                             Gxid gxid) const;
+                                                             Gxid end_gxid, Gxid gxid) const;
   template <typename Visit>
   void visit_written_segments(Gxid gxid, Visit visit);
   TableSegment& add_segment(SegmentId segment_id, TableSegment segment);
