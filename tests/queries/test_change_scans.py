@@ -75,6 +75,8 @@ def test_every_form_of_call_returns_the_changes(session):
         "mpp.get_changes(NULL::items, (SELECT name FROM progress))",
         "mpp.get_changes(NULL::items, 'base' || left('x', (random() * 0)::int))",
         "mpp.get_changes((SELECT items FROM items LIMIT 1), 'base')",
+        "mpp.get_changes(NULL::items, (SELECT 'base' FROM items HAVING count(*) > 0))",
+        "(WITH p AS (TABLE progress) SELECT * FROM mpp.get_changes(NULL::items, (TABLE p))) s",
         "progress, mpp.get_changes(NULL::items, name)",
         f"{CHANGES} WITH ORDINALITY",
         f"ROWS FROM ({CHANGES}, generate_series(1, 2))",
@@ -92,7 +94,12 @@ def test_every_form_of_call_returns_the_changes(session):
 
 def test_nodes_filter_and_aggregate_the_fields(connection):
     connection.execute(f"CREATE VIEW item_changes AS SELECT * FROM {CHANGES}")
-    for source in [CHANGES, "item_changes", f"(WITH c AS (SELECT * FROM {CHANGES}) TABLE c) s"]:
+    for source in [
+        CHANGES,
+        "item_changes",
+        f"(WITH c AS (SELECT * FROM {CHANGES}) TABLE c) s",
+        "mpp.get_changes(NULL::items, (SELECT max(name) FROM mpp.snapshots))",
+    ]:
         query = f"SELECT sum(sign * (data).amount) FROM {source} WHERE (data).id % 2 = 0"
         plan = explain(connection, query)
         assert is_wholly_distributed(plan)
@@ -154,6 +161,24 @@ def test_prepared_statement_resolves_the_names_in_each_execution(session):
         session.execute("EXECUTE changes('next', NULL)")
     create_snapshot(session, "next")
     assert fetch_rows(session, "EXECUTE changes('next', NULL)") == []
+
+
+def test_subquery_argument_has_the_parameters_and_privileges_of_the_statement(session):
+    create_snapshot(session, "next")
+    session.execute(f"""
+        CREATE TABLE progress (job int, name text);
+        INSERT INTO progress VALUES (1, 'base'), (2, 'next'), (3, 'base'), (3, 'next');
+        GRANT SELECT ON items TO reader;
+        PREPARE changes AS SELECT {FIELDS}
+            FROM mpp.get_changes(NULL::items, (SELECT name FROM progress WHERE job = $1))""")
+    assert sorted(session.execute("EXECUTE changes(1)")) == EXPECTED_CHANGES
+    assert fetch_rows(session, "EXECUTE changes(2)") == []
+    with pytest.raises(errors.CardinalityViolation):
+        session.execute("EXECUTE changes(3)")
+    with pytest.raises(errors.NullValueNotAllowed):
+        session.execute("EXECUTE changes(4)")
+    with pytest.raises(errors.InsufficientPrivilege):
+        session.execute("SET ROLE reader; EXECUTE changes(1)")
 
 
 def test_cursor_ignores_later_writes_and_a_dropped_snapshot(session, connect):

@@ -234,6 +234,7 @@ class Binder {
   ColumnSet referenced_columns_;
   // All references to a CTE with a TABLESAMPLE clause must get the same rows.
   absl::flat_hash_map<TableSampleClause*, uint32_t> sample_seeds_;
+  absl::flat_hash_map<TableSampleClause*, ChangeRequest> change_requests_;
   // See QueryAnalysis. The analysis collects them, and an execution reads no others.
   List* relation_oids_;
   List* partition_lists_ = NIL;

@@ -1,6 +1,5 @@
 #include "coordinator/query/planning/change_expansion.h"
 
-#include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/planning/field_extraction.h"
 #include "coordinator/query/scan_plan.h"
@@ -16,6 +15,7 @@ extern "C" {
 #include "parser/parse_relation.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteHandler.h"
+#include "rewrite/rewriteManip.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
@@ -125,13 +125,14 @@ Query* make_change_query(TableSampleClause* clause, Oid table_oid, const char* a
   const ParseNamespaceItem* item = addRangeTableEntryForRelation(
       make_parsestate(nullptr), table, AccessShareLock, makeAlias(alias, NIL), true, true);
   table_close(table, NoLock);
-  item->p_rte->tablesample = clause;
   foreach_ptr(Var, column, targets) {
     if (IsA(column, Var)) pull_varattnos(as_node(column), 1, &item->p_perminfo->selectedCols);
   }
-  // The rewriter adds the policies.
+  // The rewriter adds the policies. It has already processed the subqueries of `clause`.
   Query* query = linitial_node(
       Query, QueryRewrite(make_single_entry_query(item->p_rte, item->p_perminfo, targets)));
+  linitial_node(RangeTblEntry, query->rtable)->tablesample = clause;
+  query->hasSubLinks |= checkExprHasSubLink(as_node(clause));
   hide_constraints(query);
   return query;
 }
@@ -151,12 +152,13 @@ void expand_call(Query* query, int entry_index, List* arguments) {
   if (exprType(as_node(linitial(call->args))) != exprType(row_type)) return;
   const Oid table_oid = get_typ_typrelid(exprType(row_type));
   if ((!IsA(row_type, Const) && !IsA(row_type, Param)) ||
+      contain_volatile_functions(as_node(arguments)) ||
+      call_cpp([&] { return has_outer_reference(arguments); }) ||
       object_aclcheck(ProcedureRelationId, call->funcid, GetUserId(), ACL_EXECUTE) != ACLCHECK_OK ||
       !has_only_distributed_rows(table_oid)) {
     return;
   }
   TableSampleClause* clause = make_change_clause(table_oid, list_copy_tail(arguments, 1));
-  if (!call_cpp([&] { return is_foldable(as_node(llast(clause->args))); })) return;
   List* targets = make_targets(
       exprType(row_type), extract_fields({query, entry_index, nullptr, kDataColumn}, kDataColumn));
   RangeTblEntry* entry = rt_fetch(entry_index, query->rtable);
