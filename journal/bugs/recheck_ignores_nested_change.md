@@ -13,9 +13,11 @@
   40001. The nodes do not distinguish the two kinds of move, so the session notes the moves between partitions.
 - **Regression:** The independent test of clients found a false 40001 after such a move was rolled back, and the nodes
   then updated the row. The note now has the move's subtransaction, and is ignored if that has aborted.
-- **Open:** The session does not learn which rows a bulk modification moves to another partition. The recheck treats
-  those as updated by the statement: `FOR UPDATE` skips the row, as PostgreSQL does without the concurrent update, and a
-  change gets 27000 instead of 40001. Counting every move of such a command would give a false 40001 for a move
-  between shards. A fix needs a second kind of move in the nodes' deletion records. The same happens to a row
-  that moves to another shard first, because nothing links it to its versions there.
+- **Second fix:** A note for each row missed the moves of a bulk modification, which the session does not learn, and a
+  row that had first moved to another shard, because nothing links it to its versions there. The note now has only the
+  partition and the last command that may have moved a row out of it. A recheck raises 40001 if the row's versions end in
+  the transaction's own removal, by that command or an earlier one. A bulk modification notes a partition only if
+  another one has received updated rows.
+- **Cost:** A false 40001 remains if the statement deletes a concurrently updated row or moves it between shards, and then
+  moves another row out of its partition. Exactness would need a second kind of move in the nodes' deletion records.
 - **Test:** `tests/writes/test_row_read_ahead.py`.

@@ -515,22 +515,12 @@ ABORTED_MOVE = "BEGIN UPDATE t SET id = 100; PERFORM 1 / 0; EXCEPTION WHEN OTHER
     [
         f"SET mpp.bulk_modification_rows = -1; {LATER_MOVE}",
         f"SET mpp.bulk_modification_rows = -1; {LATER_MOVE}; EXCEPTION WHEN OTHERS THEN NULL",
-        pytest.param(
-            f"SET mpp.bulk_modification_rows = 0; {LATER_MOVE}",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the nodes record only one kind of move"
-            ),
-        ),
+        f"SET mpp.bulk_modification_rows = 0; {LATER_MOVE}",
         *(
             f"{ABORTED_MOVE}; SET mpp.bulk_modification_rows = 0; UPDATE t SET id = {new_id}"
             for new_id in (2, 3, 4)
         ),
-        pytest.param(
-            "SET mpp.bulk_modification_rows = -1; UPDATE t SET id = 2; UPDATE t SET id = 100",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a row gets a new origin in a new shard"
-            ),
-        ),
+        "SET mpp.bulk_modification_rows = -1; UPDATE t SET id = 2; UPDATE t SET id = 100",
     ],
     ids=["coordinator", "subtransaction", "nodes", "aborted_2", "aborted_3", "aborted_4", "shard"],
 )

@@ -138,24 +138,6 @@ void note_event_version(Relation relation, int64_t locator) {
                                                   locator);
 }
 
-uint64_t load_origin_locator(RowCache& cache, int64_t locator) {
-  return static_cast<uint64_t>(
-      make_row_locator(get_locator_shard(locator), cache.load_row(locator).result.origin));
-}
-
-std::map<TransactionId, roaring::Roaring64Map>& get_partition_moves(const RowCache& cache) {
-  return get_transaction_writes().partition_moves[cache.get_table().schema.storage_id];
-}
-
-// Returns whether the transaction has moved any version of the row to another partition.
-bool has_partition_move(RowCache& cache, int64_t locator) {
-  if (get_partition_moves(cache).empty()) return false;
-  const uint64_t origin = load_origin_locator(cache, locator);
-  return std::ranges::any_of(get_partition_moves(cache), [&](const auto& moves) {
-    return moves.second.contains(origin) && TransactionIdIsCurrentTransactionId(moves.first);
-  });
-}
-
 // Locks the version for an UPDATE or DELETE. On success the caller must buffer its removal.
 TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, RowLockMode mode,
                         CommandId command_id, Snapshot crosscheck, TM_FailureData& failure) {
@@ -235,7 +217,8 @@ TM_Result lock_last_version(Relation relation, RowCache& cache, int64_t& locator
   result = last.status == RowStatus::kOk ? lock_version(relation, cache, locator, request, failure)
                                          : convert_status(last, request, failure);
   failure.traversed = true;
-  if (has_partition_move(cache, first_locator)) {
+  if (last.status == RowStatus::kSelfModified &&
+      has_partition_move_since(relation->rd_id, last.command_id)) {
     throw Error(
         sqlstate::kSerializationFailure,
         "tuple to be locked was already moved to another partition due to concurrent update");
@@ -403,8 +386,7 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
                                            command_id, crosscheck, *failure);
     if (result != TM_Ok) return result;
     if (is_changing_partition) {
-      const uint64_t origin = load_origin_locator(cache, locator);
-      get_partition_moves(cache)[call_postgres(GetCurrentTransactionId)].add(origin);
+      note_partition_move(relation->rd_id, command_id);
       note_old_keys(relation, command_id, cache.load_row(locator));
     } else {
       note_deleted_keys(relation, command_id, locator);

@@ -10,6 +10,7 @@ extern "C" {
 #include "catalog/pg_inherits.h"
 #include "partitioning/partdesc.h"
 #include "rewrite/rewriteHandler.h"
+#include "storage/lmgr.h"
 #include "utils/lsyscache.h"
 }
 
@@ -39,6 +40,19 @@ std::vector<Oid> list_leaf_partitions(Relation table) {
     return call_postgres([&] { return get_rel_relkind(oid); }) == RELKIND_PARTITIONED_TABLE;
   });
   return oids;
+}
+
+std::vector<Oid> list_locked_leaves(Relation table) {
+  if (!is_partitioned_table(table)) return {table->rd_id};
+  const PartitionDescData& partitions =
+      *call_postgres([&] { return RelationGetPartitionDesc(table, false); });
+  std::vector<Oid> leaf_oids;
+  for (const Oid oid : std::span(partitions.oids, partitions.nparts)) {
+    if (!CheckRelationOidLockedByMe(oid, AccessShareLock, true)) continue;
+    std::ranges::copy(list_locked_leaves(OpenRelation(oid, NoLock).get()),
+                      std::back_inserter(leaf_oids));
+  }
+  return leaf_oids;
 }
 
 ColumnNumber map_column(Oid source_oid, ColumnNumber column, Oid target_oid) {

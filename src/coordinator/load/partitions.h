@@ -17,6 +17,9 @@ inline bool is_partitioned_table(Relation relation) {
 // includes those that are partitioned themselves.
 std::vector<Oid> list_partitions(Relation table);
 std::vector<Oid> list_leaf_partitions(Relation table);
+// Returns the leaves that the transaction has locked along with their ancestors, including those
+// that are being detached. They include all leaves that a running statement scans through `table`.
+std::vector<Oid> list_locked_leaves(Relation table);
 
 // Returns the number that a column of `source_oid` has in `target_oid`, which is another member of
 // the same partitioned table.

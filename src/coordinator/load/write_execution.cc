@@ -92,6 +92,14 @@ uint64_t WriteExecution::get_row_count(RowAction outcome) const {
   return row_count;
 }
 
+std::vector<Oid> WriteExecution::list_relations(RowAction outcome) const {
+  std::vector<Oid> relation_oids;
+  for (const auto& [relation_oid, target] : targets_) {
+    if (target.row_counts[static_cast<size_t>(outcome)] > 0) relation_oids.push_back(relation_oid);
+  }
+  return relation_oids;
+}
+
 void WriteExecution::lock_references(const WriteReport& report) {
   Target& target = get_target(report.relation_oid);
   if (target.foreign_keys.empty())

@@ -31,6 +31,8 @@ class WriteExecution {
   [[nodiscard]] const std::vector<NodeIndex>& get_leaf_nodes() const { return leaf_nodes_; }
   // Returns the number of rows with `outcome` on the nodes that have finished.
   [[nodiscard]] uint64_t get_row_count(RowAction outcome) const;
+  // Returns the tables or partitions that have such rows.
+  [[nodiscard]] std::vector<Oid> list_relations(RowAction outcome) const;
   [[nodiscard]] bool is_finished() const { return is_plan_finished_ && !reports_; }
   // Handles what has arrived. If it returns false, there is nothing to do until the next message.
   bool make_progress(ReportHandler handle_report);

@@ -151,6 +151,7 @@ class NodeAttempt {
     const uint64_t removed_count =
         execution.get_row_count(RowAction::kUpdate) + execution.get_row_count(RowAction::kDelete);
     result_.row_count = execution.get_row_count(RowAction::kInsert) + removed_count;
+    result_.updated_relation_oids = execution.list_relations(RowAction::kUpdate);
     note_row_lock_request(RowLockMode::kNoKeyExclusive, removed_count);
   }
 
@@ -169,6 +170,16 @@ class NodeAttempt {
   RelationLocators contended_locators_;
   ChangedKeys changed_keys_;
 };
+
+// The nodes count an updated row for its new partition, so it may have left any other one.
+void note_partition_moves(const AttemptInput& input, const AttemptResult& result) {
+  for (const Oid leaf_oid : list_locked_leaves(input.target)) {
+    if (std::ranges::any_of(result.updated_relation_oids,
+                            [&](Oid oid) { return oid != leaf_oid; })) {
+      note_partition_move(leaf_oid, input.executor->es_output_cid);
+    }
+  }
+}
 
 }  // namespace
 
@@ -193,6 +204,7 @@ AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
   } catch (const UnsupportedPartition&) {
     return {.rollback_reason = kUnsupportedPartitionReason};
   }
+  if (input.is_partition_key_assigned) note_partition_moves(input, result);
   return result;
 }
 

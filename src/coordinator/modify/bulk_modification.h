@@ -29,6 +29,7 @@ struct AttemptInput {
   std::optional<RowLockMode> lock_mode;
   // The rows that earlier attempts could not lock. They are locked in order before the plan runs.
   RelationLocators contended_locators;
+  bool is_partition_key_assigned = false;
 };
 
 inline constexpr char kUnsupportedPartitionReason[] =
@@ -47,6 +48,8 @@ struct AttemptResult {
   uint64_t deferred_row_count = 0;
   // Only if `is_analyzed`, and the plan ran to its end.
   std::vector<OperatorStatistics> statistics;
+  // The table or the partitions that hold the new versions of updated rows.
+  std::vector<Oid> updated_relation_oids;
 };
 
 // `plan` is a result of set_change_root().

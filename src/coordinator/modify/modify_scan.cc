@@ -35,9 +35,9 @@ class Modification;
 absl::flat_hash_map<PlanState*, Modification*> restricted_sources;
 
 bool has_written_table(Relation table) {
-  return std::ranges::any_of(
-      is_partitioned_table(table) ? list_partitions(table) : std::vector{table->rd_id},
-      [](Oid oid) { return get_transaction_writes().written_table_oids.contains(oid); });
+  return std::ranges::any_of(list_locked_leaves(table), [](Oid oid) {
+    return get_transaction_writes().written_table_oids.contains(oid);
+  });
 }
 
 class ModifiedTable final : public RowDestination {
@@ -167,6 +167,8 @@ class Modification {
     if (as<ModifyTable>(postgres_node_->ps.plan)->onConflictAction != ONCONFLICT_NOTHING) {
       table->input.lock_mode = choose_lock_mode(postgres_node_, postgres_node_->resultRelInfo);
     }
+    table->input.is_partition_key_assigned =
+        as<ModifyTable>(postgres_node_->ps.plan)->partColsUpdated;
     if (table->input.layout.is_upsert) {
       std::vector<int> indexes;
       const std::shared_ptr<const TableDescriptor> descriptor = describe_table(target);

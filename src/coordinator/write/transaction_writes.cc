@@ -1,5 +1,13 @@
 #include "coordinator/write/transaction_writes.h"
 
+#include <algorithm>
+
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -29,6 +37,20 @@ void discard_subtransaction_writes(SubTransactionId subtransaction_id) {
                 [&](SubTransactionId id) { return id >= subtransaction_id; });
   current_writes->speculative_conflict.reset();
   current_writes->checked_exclusion_oid = InvalidOid;
+}
+
+void note_partition_move(Oid partition_oid, CommandId command_id) {
+  const TransactionId xid = call_postgres(GetCurrentTransactionId);
+  CommandId& last_command_id = get_transaction_writes().partition_moves[partition_oid][xid];
+  last_command_id = std::max(last_command_id, command_id);
+}
+
+bool has_partition_move_since(Oid partition_oid, CommandId first_command_id) {
+  return std::ranges::any_of(
+      get_transaction_writes().partition_moves[partition_oid], [&](const auto& move) {
+        const auto [xid, command_id] = move;
+        return command_id >= first_command_id && TransactionIdIsCurrentTransactionId(xid);
+      });
 }
 
 }  // namespace mpp

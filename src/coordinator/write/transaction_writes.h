@@ -31,10 +31,9 @@ struct TransactionWrites {
   // The tables and partitions to which the transaction may have written.
   std::set<Oid> written_table_oids;
   EventRows event_rows;
-  // The origin locators of the rows that PostgreSQL's executor has moved to another partition, by
-  // the xid of the subtransaction, which may have aborted. The data nodes do not distinguish those
-  // from moves to another shard, which are plain updates to PostgreSQL.
-  std::map<StorageId, std::map<TransactionId, roaring::Roaring64Map>> partition_moves;
+  // The last command that may have moved a row out of a partition, by the OID of the partition and
+  // the xid of the subtransaction, which may have aborted.
+  std::map<Oid, std::map<TransactionId, CommandId>> partition_moves;
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;
@@ -71,6 +70,12 @@ void prepare_for_utility_statement();
 void discard_transaction_writes();
 // Called when a subtransaction is rolled back.
 void discard_subtransaction_writes(SubTransactionId subtransaction_id);
+
+// The data nodes do not distinguish a move to another partition from a move to another shard, which
+// is a plain update to PostgreSQL, and nothing links a moved row to its later versions. The session
+// therefore notes which commands may have moved any row out of a partition. Throws PostgresError.
+void note_partition_move(Oid partition_oid, CommandId command_id);
+bool has_partition_move_since(Oid partition_oid, CommandId first_command_id);
 
 // The result is valid until the next call, or until PostgreSQL's code runs. Throws Error or
 // PostgresError.
