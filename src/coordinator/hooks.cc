@@ -33,6 +33,7 @@
 #include "coordinator/load/insert_select.h"
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
+#include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
@@ -124,18 +125,23 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
 
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
-  return plan_with_replay_exemption(
-      query, [&] { return plan_adapted_query(query, query_text, cursor_options, parameters); });
+  return plan_with_replay_exemption(query, [&] {
+    return plan_with_consistent_members(query, [&](Query* attempted_query) {
+      return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
+    });
+  });
 }
 
 void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
                        RelOptInfo* relation) {
   call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
   hide_index_scans(relation_oid, relation);
+  if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid);
 }
 
 void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,
                         RangeTblEntry* entry) {
+  record_expanded_members(root, *relation, *entry);
   restrict_paths(root, relation, entry);
   call_if_set(previous_hooks.set_relation_paths, root, relation, index, entry);
   add_engine_path(root, relation, entry);

@@ -7,10 +7,6 @@
 #include "execution/operators/operators.h"
 #include "postgres/postgres_objects.h"
 
-extern "C" {
-#include "storage/lmgr.h"
-}
-
 namespace mpp {
 namespace {
 
@@ -125,8 +121,7 @@ void add_partitions(Relation target, const TableDescriptor& table, const ChangeC
                     ClaimOperator& claim) {
   claim.old_partition_column = columns.old_relation;
   claim.new_partition_column = columns.new_relation;
-  for (const Oid leaf_oid : list_leaf_partitions(target)) {
-    if (!CheckRelationOidLockedByMe(leaf_oid, AccessShareLock, true)) continue;
+  for (const Oid leaf_oid : list_locked_leaves(target)) {
     const OpenRelation leaf(leaf_oid, NoLock);
     if (!is_distributed_table(leaf.get())) continue;
     // The table has the placement of its first partition, which the plan may not have locked.

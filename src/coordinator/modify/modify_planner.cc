@@ -9,6 +9,7 @@
 #include "coordinator/modify/supported_statements.h"
 #include "coordinator/modify/volatile_targets.h"
 #include "coordinator/query/analysis/side_effects.h"
+#include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
@@ -144,7 +145,9 @@ const char* inspect_partitions(const Query& statement, const PlannedStmt& planne
     return "a partition that is local, or has its own triggers";
   const bool is_upsert = statement.onConflict != nullptr;
   std::vector<Oid> leaf_oids;
-  if (is_upsert) leaf_oids = list_leaf_partitions(target.relation);
+  foreach_oid(oid, is_upsert ? lock_matching_members(target.relation, NIL) : NIL) {
+    if (!is_partitioned_table(OpenRelation(oid).get())) leaf_oids.push_back(oid);
+  }
   foreach_int(index, statement.commandType != CMD_INSERT
                          ? as<ModifyTable>(planned.planTree)->resultRelations
                          : NIL) {

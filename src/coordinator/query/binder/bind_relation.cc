@@ -10,7 +10,6 @@
 extern "C" {
 #include "access/attmap.h"
 #include "access/sysattr.h"
-#include "catalog/pg_inherits.h"
 #include "common/pg_prng.h"
 #include "nodes/execnodes.h"
 #include "optimizer/optimizer.h"
@@ -18,6 +17,7 @@ extern "C" {
 #include "rewrite/rewriteManip.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -52,6 +52,17 @@ bool has_distributed_table(List* relation_oids) {
     if (is_distributed_table(OpenRelation(relation_oid).get())) return true;
   }
   return false;
+}
+
+// The transaction of an open cursor may drop a partitioned table whose leaves it has detached.
+List* list_existing_tables(List* relation_oids) {
+  return call_postgres([&] {
+    List* existing_oids = NIL;
+    foreach_oid(oid, relation_oids) {
+      if (get_rel_relkind(oid) != '\0') existing_oids = lappend_oid(existing_oids, oid);
+    }
+    return existing_oids;
+  });
 }
 
 std::shared_ptr<const TableDescriptor> describe_scanned_storage(
@@ -199,46 +210,29 @@ void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId stora
 
 List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
-  if (entry->inh && execution_) {
-    foreach_ptr(List, oids, execution_->partition_lists) {
-      if (linitial_oid(oids) == entry->relid) return oids;
-    }
-  }
-  if (!entry->inh || !parent->rd_rel->relhassubclass) {
+  List* planned_oids =
+      execution_ ? find_partition_list(execution_->partition_lists, entry->relid) : NIL;
+  if (!entry->inh || (execution_ && planned_oids == NIL)) {
     return call_postgres([&] { return lappend_oid(NIL, entry->relid); });
   }
-  const auto list_planned = [&](absl::FunctionRef<List*()> lock_members) {
-    List* member_oids = lock_members();
-    // The members are listed before their locks are granted, and may have changed meanwhile.
-    while (is_analyzing()) {
-      const List* locked_oids = std::exchange(member_oids, lock_members());
-      if (call_postgres([&] { return equal(locked_oids, member_oids); })) return member_oids;
-    }
-    // A table that has become a member since the analysis is not part of the statement.
-    const std::span planned_oids(list_head(relation_oids_), list_length(relation_oids_));
-    List* kept_oids = NIL;
-    foreach_oid(member_oid, member_oids) {
-      if (!std::ranges::binary_search(planned_oids, member_oid, {}, &ListCell::oid_value)) continue;
-      kept_oids = call_postgres([&] { return lappend_oid(kept_oids, member_oid); });
-    }
-    return kept_oids;
-  };
   if (parent->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) {
-    return list_planned([&] {
-      return call_postgres(
-          [&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
-    });
+    return execution_ ? planned_oids : lock_matching_members(parent, NIL);
   }
+  if (execution_ && !execution_->can_prune_partitions) return list_existing_tables(planned_oids);
+  const auto list_partitions = [&](List* conjuncts) {
+    return execution_ ? prune_planned_partitions(parent, conjuncts, planned_oids)
+                      : lock_matching_members(parent, conjuncts);
+  };
   // The analysis must cover every execution, so it prunes by immutable values only. They include
   // the parameters of a custom plan. A deleted row need not fit its partition's current bounds.
   Node* filter = is_change_scan(*entry) ? nullptr : copy_restrictions(scope.query, index);
   List* restrictions = is_analyzing()
                            ? folder_.simplify_predicate(substitute_planned_parameters(filter))
                            : folder_.fold_predicate(filter);
-  List* member_oids = list_planned([&] { return list_matching_partitions(parent, restrictions); });
+  List* member_oids = list_partitions(restrictions);
   if (has_distributed_table(member_oids)) return member_oids;
   // One scan remains in any case, because it defines the columns.
-  List* all_oids = list_planned([&] { return list_matching_partitions(parent, NIL); });
+  List* all_oids = list_partitions(NIL);
   foreach_oid(member_oid, all_oids) {
     if (!is_distributed_table(OpenRelation(member_oid).get())) continue;
     return call_postgres([&] { return lappend_oid(member_oids, member_oid); });
@@ -265,11 +259,13 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   std::vector<PlanNode> scans;
   std::vector<ColumnId> columns;
   bool has_local_member = false;
+  List* planned_oids = NIL;
   foreach_oid(member_oid, member_oids) {
     const OpenRelation member(member_oid);
     if (RELATION_IS_OTHER_TEMP(member.get()) && member_oid != entry->relid) continue;
     if (is_analyzing()) {
       relation_oids_ = call_postgres([&] { return lappend_oid(relation_oids_, member_oid); });
+      planned_oids = call_postgres([&] { return lappend_oid(planned_oids, member_oid); });
     }
     if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) continue;
     if (!is_distributed_table(member.get())) {
@@ -306,8 +302,8 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   }
   if (scans.empty()) return std::nullopt;
   if (has_local_member) throw UnsupportedQuery("a table with distributed and local partitions");
-  if (is_analyzing() && parent->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
-    partition_lists_ = add_partition_list(partition_lists_, entry->relid, member_oids);
+  if (list_length(planned_oids) > 1) {
+    partition_lists_ = add_partition_list(partition_lists_, planned_oids);
   }
   std::vector<int> numbers(attribute_count);
   std::iota(numbers.begin(), numbers.end(), 1);

@@ -63,15 +63,13 @@ Binder::NestingGuard::NestingGuard(Binder& binder) : depth_(binder.nesting_depth
 }
 
 Binder::Binder(Query* root, std::optional<ExecutionBinding> execution,
-               std::vector<PostgresSource> postgres_sources, std::vector<double> source_row_counts,
-               List* relation_oids)
+               std::vector<PostgresSource> postgres_sources, std::vector<double> source_row_counts)
     : root_(root),
       execution_(execution),
       folder_(execution ? execution->plan_state : nullptr),
       calls_(capture_session_settings()),
       postgres_sources_(std::move(postgres_sources)),
-      source_row_counts_(std::move(source_row_counts)),
-      relation_oids_(relation_oids) {}
+      source_row_counts_(std::move(source_row_counts)) {}
 
 ColumnId Binder::add_column(Type type, const char* qualifier, const char* name) {
   const ColumnId column_id = plan_.add_column(type);
@@ -181,9 +179,8 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed) 
 }
 
 BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
-                      const std::vector<double>& source_row_counts, List* relation_oids,
-                      ExecutionBinding execution) {
-  Binder binder(query, execution, postgres_sources, source_row_counts, relation_oids);
+                      const std::vector<double>& source_row_counts, ExecutionBinding execution) {
+  Binder binder(query, execution, postgres_sources, source_row_counts);
   return binder.finish_query(binder.bind_select(query, nullptr));
 }
 

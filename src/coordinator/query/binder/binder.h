@@ -77,7 +77,7 @@ class Binder {
   // Without an `execution`, the binder only analyzes, and chooses the PostgreSQL sources itself.
   Binder(Query* root, std::optional<ExecutionBinding> execution,
          std::vector<PostgresSource> postgres_sources = {},
-         std::vector<double> source_row_counts = {}, List* relation_oids = NIL);
+         std::vector<double> source_row_counts = {});
 
   BoundSelect bind_select(Query* query, Scope* parent);
   BoundSelect bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters);
@@ -236,7 +236,7 @@ class Binder {
   absl::flat_hash_map<TableSampleClause*, uint32_t> sample_seeds_;
   absl::flat_hash_map<TableSampleClause*, ChangeRequest> change_requests_;
   // See QueryAnalysis. The analysis collects them, and an execution reads no others.
-  List* relation_oids_;
+  List* relation_oids_ = NIL;
   List* partition_lists_ = NIL;
   int cte_reference_count_ = 0;
   int nesting_depth_ = 0;

@@ -36,7 +36,7 @@ struct QueryAnalysis {
   std::vector<PostgresSource> postgres_sources;
   // The distributed tables that are scanned, and the parents of those that are partitions; sorted.
   List* relation_oids = NIL;
-  // One list of OIDs for each partitioned table that is named: that table, then its scanned leaves.
+  // One list of OIDs for each named table with members: that table, then its planned descendants.
   List* partition_lists = NIL;
   // PlanInvalItems of the functions and domains that were inlined.
   List* invalidation_items = NIL;
@@ -98,16 +98,16 @@ struct ExecutionBinding {
   bool is_order_repeatable = false;
   // The reader may need only the first rows.
   bool may_stop_early = false;
-  // Those of analyze_query(), if partitions may have been attached or detached since the statement
-  // has started. They then replace the catalog.
+  // Those of analyze_query(). The execution reads no other partitions or children.
   List* partition_lists = NIL;
+  // False if the transaction may have attached or detached partitions since the statement started.
+  bool can_prune_partitions = true;
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.
-// `postgres_sources` and `relation_oids` are those of analyze_query().
+// `postgres_sources` are those of analyze_query().
 BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
-                      const std::vector<double>& source_row_counts, List* relation_oids,
-                      ExecutionBinding execution);
+                      const std::vector<double>& source_row_counts, ExecutionBinding execution);
 
 // Binds a scan of one table that emits `attribute_numbers`; SelfItemPointerAttributeNumber stands
 // for the row locator. can_filter_on_nodes() holds for all `filters`.

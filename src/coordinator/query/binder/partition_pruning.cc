@@ -1,8 +1,13 @@
 #include "coordinator/query/binder/partition_pruning.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include "coordinator/query/binder/member_lists.h"
+
 extern "C" {
 #include "access/table.h"
 #include "catalog/partition.h"
+#include "catalog/pg_inherits.h"
 #include "nodes/pathnodes.h"
 #include "optimizer/optimizer.h"
 #include "partitioning/partdesc.h"
@@ -13,6 +18,8 @@ extern "C" {
 
 namespace mpp {
 namespace {
+
+using OidSet = absl::flat_hash_set<Oid>;
 
 ParamListInfo planned_parameters = nullptr;
 
@@ -45,46 +52,76 @@ Bitmapset* prune_partitions(Relation table, PartitionDesc partitions, List* rest
   return prune_append_rel_partitions(&relation);
 }
 
-// C-style code.
-List* append_partitions(List* oids, Relation table, List* restrictions) {
+// Without `planned_oids`, locks the partitions that the active snapshot has. Otherwise keeps only
+// those in `planned_oids`, even if they are being detached. C-style code.
+List* append_partitions(List* oids, Relation table, List* restrictions,
+                        const OidSet* planned_oids) {
   check_stack_depth();
   oids = lappend_oid(oids, RelationGetRelid(table));
   if (table->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) return oids;
-  const PartitionDesc partitions = RelationGetPartitionDesc(table, true);
+  const PartitionDesc partitions = RelationGetPartitionDesc(table, planned_oids == nullptr);
+  if (planned_oids == nullptr) {
+    call_cpp(
+        [&] { record_member_list(table->rd_id, std::span(partitions->oids, partitions->nparts)); });
+  }
   const Bitmapset* indexes = prune_partitions(table, partitions, restrictions);
   for (int index = -1; (index = bms_next_member(indexes, index)) >= 0;) {
+    if (planned_oids != nullptr && !planned_oids->contains(partitions->oids[index])) continue;
     // It may have been detached concurrently and dropped.
     Relation partition = try_table_open(partitions->oids[index], AccessShareLock);
     if (partition == nullptr) continue;
     const bool is_partitioned = partition->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
     oids = append_partitions(
         oids, partition,
-        is_partitioned ? map_partition_varattnos(restrictions, 1, partition, table) : NIL);
+        is_partitioned ? map_partition_varattnos(restrictions, 1, partition, table) : NIL,
+        planned_oids);
     table_close(partition, NoLock);
   }
   return oids;
 }
 
-}  // namespace
-
-List* list_matching_partitions(Relation table, List* restrictions) {
-  return call_postgres([&] { return append_partitions(NIL, table, restrictions); });
+List* lock_members_once(Relation table, List* restrictions) {
+  if (table->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
+    return call_postgres([&] { return append_partitions(NIL, table, restrictions, nullptr); });
+  }
+  List* member_oids =
+      call_postgres([&] { return find_all_inheritors(table->rd_id, AccessShareLock, nullptr); });
+  std::vector<Oid> oids;
+  foreach_oid(oid, member_oids) oids.push_back(oid);
+  record_member_list(table->rd_id, oids);
+  return member_oids;
 }
 
-List* add_partition_list(List* partition_lists, Oid table_oid, List* member_oids) {
+}  // namespace
+
+List* lock_matching_members(Relation table, List* restrictions) {
+  // The members are listed before their locks are granted, and may have changed meanwhile.
+  for (List* member_oids = lock_members_once(table, restrictions);;) {
+    const List* locked_oids = std::exchange(member_oids, lock_members_once(table, restrictions));
+    if (call_postgres([&] { return equal(locked_oids, member_oids); })) return member_oids;
+  }
+}
+
+List* prune_planned_partitions(Relation table, List* restrictions, List* planned_oids) {
+  OidSet oids(list_length(planned_oids));
+  foreach_oid(oid, planned_oids) oids.insert(oid);
+  return call_postgres([&] { return append_partitions(NIL, table, restrictions, &oids); });
+}
+
+List* find_partition_list(List* partition_lists, Oid table_oid) {
+  foreach_ptr(List, oids, partition_lists) {
+    if (linitial_oid(oids) == table_oid) return oids;
+  }
+  return NIL;
+}
+
+List* add_partition_list(List* partition_lists, List* member_oids) {
   return call_postgres([&] {
-    List* leaf_oids = NIL;
-    foreach_oid(member_oid, member_oids) {
-      if (get_rel_relkind(member_oid) == RELKIND_PARTITIONED_TABLE) continue;
-      leaf_oids = lappend_oid(leaf_oids, member_oid);
-    }
-    foreach_ptr(List, oids, partition_lists) {
-      if (linitial_oid(oids) != table_oid) continue;
-      lfirst(list_nth_cell(partition_lists, foreach_current_index(oids))) =
-          list_concat_unique_oid(oids, leaf_oids);
-      return partition_lists;
-    }
-    return lappend(partition_lists, lcons_oid(table_oid, leaf_oids));
+    List* oids = find_partition_list(partition_lists, linitial_oid(member_oids));
+    if (oids == NIL) return lappend(partition_lists, member_oids);
+    // A list that is not empty keeps its address.
+    std::ignore = list_concat_unique_oid(oids, member_oids);
+    return partition_lists;
   });
 }
 

@@ -10,14 +10,20 @@ extern "C" {
 
 namespace mpp {
 
-// Returns the OIDs of the partitioned `table` and of its descendants that can have rows for which
-// the conjuncts `restrictions` hold, and locks them. Their Vars are of range table entry 1. Throws
-// PostgresError.
-List* list_matching_partitions(Relation table, List* restrictions);
+// Returns the OIDs of `table` and of its descendants, and locks them. Omits the partitions that
+// cannot have rows for which the conjuncts `restrictions` hold, whose Vars are of range table
+// entry 1. Calls record_member_list(). Throws PostgresError.
+List* lock_matching_members(Relation table, List* restrictions);
 
-// Adds the leaves among `member_oids` to the list of `table_oid` in `partition_lists`; see
-// QueryAnalysis. Throws PostgresError.
-List* add_partition_list(List* partition_lists, Oid table_oid, List* member_oids);
+// The same for the execution of a plan that has locked `planned_oids`: returns a subset of those.
+// `table` is partitioned. Throws PostgresError.
+List* prune_planned_partitions(Relation table, List* restrictions, List* planned_oids);
+
+// Returns the list of `table_oid` in QueryAnalysis::partition_lists, or NIL.
+List* find_partition_list(List* partition_lists, Oid table_oid);
+// Merges `member_oids`, which start with the named table, into that table's list. Throws
+// PostgresError.
+List* add_partition_list(List* partition_lists, List* member_oids);
 
 // Returns the result of `plan`, which plans a statement for the values of `parameters`, or for any
 // values if that is null. C-style code.

@@ -243,18 +243,15 @@ bool EngineScan::needs_repeatable_order() const {
   return is_in_stable_function() || have_parameters_changed_;
 }
 
-// The statement's locks keep other sessions from changing the partitions that it reads.
-List* EngineScan::get_stale_partition_lists() const {
-  if (query_fields_ == NIL || GetCurrentCommandId(false) == start_command_id_) return NIL;
-  return get_field<List>(query_fields_, kPartitionListsField);
-}
-
 BoundQuery EngineScan::bind_plan() {
   const EState& executor = *state_->ss.ps.state;
   const ExecutionBinding execution{
       &state_->ss.ps,
       executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0,
-      needs_repeatable_order(), may_stop_early_ && !destination_, get_stale_partition_lists()};
+      needs_repeatable_order(),
+      may_stop_early_ && !destination_,
+      query_fields_ != NIL ? get_field<List>(query_fields_, kPartitionListsField) : NIL,
+      GetCurrentCommandId(false) == start_command_id_};
   if (query_fields_ == NIL) {
     List* filters =
         call_postgres([&] { return list_copy_head(node_->custom_exprs, node_filter_count_); });
@@ -270,8 +267,7 @@ BoundQuery EngineScan::bind_plan() {
                        get_field<List>(source, kSourceAttributesField)});
     row_counts.push_back(get_field<PlannedStmt>(source, kStatementField)->planTree->plan_rows);
   }
-  return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts,
-                    get_field<List>(query_fields_, kRelationOidsField), execution);
+  return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts, execution);
 }
 
 void EngineScan::restrict_reduction(Node* filter) {

@@ -131,8 +131,6 @@ class EngineScan {
   [[nodiscard]] int count_ready_filters() const;
   void run_reached_initplans();
   [[nodiscard]] bool needs_repeatable_order() const;
-  // Returns the planned partitions if this transaction may have changed them since, else NIL.
-  [[nodiscard]] List* get_stale_partition_lists() const;
   BoundQuery bind_plan();
   void add_locator_filter();
   // Returns false if binding has failed, and repeat_in_postgres() has taken over.

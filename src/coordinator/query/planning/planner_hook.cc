@@ -4,6 +4,7 @@
 
 #include "common/interrupts.h"
 #include "coordinator/query/analysis/setting_changes.h"
+#include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/stable_sorts.h"
@@ -101,6 +102,11 @@ PlannedStmt* plan_repetition(const Query* query, ParamListInfo parameters,
         planning_state = previous;
       };
   return plan_without_speculation(query, parameters);
+}
+
+void check_repeated_partitions(PlannerInfo* root, Oid table_oid) {
+  if (planning_state.repeated_statement == nullptr) return;
+  check_no_partition_is_omitted(*planning_state.repeated_statement, root, table_oid);
 }
 
 void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry) {

@@ -19,6 +19,9 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage);
 // partitions and children that `statement` does not have. Throws PostgresError.
 PlannedStmt* plan_repetition(const Query* query, ParamListInfo parameters,
                              const PlannedStmt& statement);
+
+// Calls check_no_partition_is_omitted() for a partitioned table while plan_repetition() runs.
+void check_repeated_partitions(PlannerInfo* root, Oid table_oid);
 // Replaces the paths of a distributed table or subquery with a scan on the data nodes.
 void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry);
 // Makes `query` run without parallel workers if one of its functions could read a distributed table
