@@ -6,14 +6,14 @@ import random
 import shutil
 import tempfile
 import threading
-from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import Cluster, run_mppctl, wait_until
+from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.backups import restore_backup
 from harness.hosts import Hosts
 from harness.shards import list_segment_files, wait_for_balance, wait_for_removal
 
@@ -48,20 +48,6 @@ def back_up(cluster, directory, *arguments, check=True):
     return run_mppctl(
         "backup", "--dir", cluster.directory, "--to", directory, *arguments, check=check
     )
-
-
-@contextmanager
-def restore(backup_directory, directory, *arguments):
-    # The additional nodes only reserve ports, for mirrors and a standby.
-    restored = Cluster(directory, 5)
-    try:
-        layout = ("--dir", directory, "--port", restored.port)
-        run_mppctl("restore", "--from", backup_directory, *layout, *arguments)
-        yield restored
-    finally:
-        run_mppctl("stop", "--dir", directory, "--immediate", check=False)
-        restored.close()
-        shutil.rmtree(directory, ignore_errors=True)
 
 
 @pytest.mark.parametrize("has_mirrors", [False, True])
@@ -114,7 +100,7 @@ def test_backups_under_load_reconcile(start_cluster, tmp_path, has_mirrors):
         client.result(timeout=60)
 
     for index, (min_count, max_count) in enumerate(bounds):
-        with restore(tmp_path / f"backup{index}", tmp_path / "restored") as restored:
+        with restore_backup(tmp_path / f"backup{index}", tmp_path / "restored") as restored:
             ((count, total),) = restored.execute("SELECT count(*), sum(amount) FROM transfers")
             assert min_count <= count <= max_count
             log_query = "SELECT count(*), sum(amount) FROM transfer_log"
@@ -142,7 +128,9 @@ def test_undecided_transaction_is_rolled_back(cluster, tmp_path):
     back_up(cluster, tmp_path / "backup")
     cluster.coordinator.disarm_fault("commit_after_votes")
     deposit.result()
-    with restore(tmp_path / "backup", tmp_path / "restored", "--mirrors", "--standby") as restored:
+    with restore_backup(
+        tmp_path / "backup", tmp_path / "restored", "--mirrors", "--standby"
+    ) as restored:
         assert restored.fetch_value(BALANCE) == 1
         wait_until(lambda: not restored.execute("SELECT * FROM mpp.prepared_transactions"))
 
@@ -188,7 +176,10 @@ def test_damaged_backups_and_occupied_targets_are_refused(cluster, tmp_path):
         else:
             path.unlink()
         assert message in run_mppctl("verify-backup", "--from", backup, check=False).stderr
-        with pytest.raises(RuntimeError, match=message), restore(backup, tmp_path / "restored"):
+        with (
+            pytest.raises(RuntimeError, match=message),
+            restore_backup(backup, tmp_path / "restored"),
+        ):
             pass
         path.write_bytes(content)
 
@@ -231,7 +222,10 @@ def test_damage_that_the_manifest_confirms_is_refused(cluster, tmp_path, is_miss
     (backup / "manifest.json").write_text(json.dumps(manifest))
 
     assert path.name in run_mppctl("verify-backup", "--from", backup, check=False).stderr
-    with pytest.raises(RuntimeError, match=path.name), restore(backup, tmp_path / "restored"):
+    with (
+        pytest.raises(RuntimeError, match=path.name),
+        restore_backup(backup, tmp_path / "restored"),
+    ):
         pass
 
 
@@ -266,7 +260,7 @@ def test_incremental_backup_links_intact_files_and_outlives_its_base(
     new_paths = [path for path in second.glob("coordinator/**/*") if path.stat().st_nlink == 1]
     assert sum(512 * path.stat().st_blocks for path in new_paths) < 8_000_000
     shutil.rmtree(first)
-    with restore(second, tmp_path / "restored") as restored:
+    with restore_backup(second, tmp_path / "restored") as restored:
         for query, expected in checks:
             assert restored.execute(query) == expected
 
@@ -306,14 +300,16 @@ def test_interrupted_backup_is_resumed(start_cluster, tmp_path, backup_root):
     cluster.execute("INSERT INTO amounts VALUES (7)")
     back_up(cluster, backup, "--on-nodes")
     assert kept_file.stat().st_mtime_ns == modified_at
-    with restore(backup, tmp_path / "restored") as restored:
+    with restore_backup(backup, tmp_path / "restored") as restored:
         assert restored.execute(query) == cluster.execute(query)
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_restore_onto_another_node_count(cluster, tmp_path, node_count):
     back_up(cluster, tmp_path / "backup")
-    with restore(tmp_path / "backup", tmp_path / "restored", "--nodes", node_count) as restored:
+    with restore_backup(
+        tmp_path / "backup", tmp_path / "restored", "--nodes", node_count
+    ) as restored:
         assert restored.fetch_value(LEADING_NODE_COUNT) == node_count
         restored.execute(DEPOSIT)
         assert restored.fetch_value(BALANCE) == 1
@@ -325,7 +321,7 @@ def test_interrupted_restore_is_repeated_and_starts_no_empty_cluster(cluster, tm
     # A command that is killed while it copies leaves such a directory.
     shutil.copytree(backup / "data0", directory / "data0.restore")
     assert "was interrupted" in run_mppctl("start", "--dir", directory, check=False).stderr
-    with restore(backup, directory) as restored:
+    with restore_backup(backup, directory) as restored:
         assert restored.fetch_value(BALANCE) == 0
 
 
@@ -337,7 +333,7 @@ def test_restore_onto_a_node_that_lacks_its_listed_replicas(start_cluster, tmp_p
     # Another node then leads the replicated shard, and the backup takes it from there.
     cluster.restart(cluster.data_nodes[0])
     back_up(cluster, tmp_path / "backup")
-    with restore(tmp_path / "backup", tmp_path / "restored", "--nodes=1") as restored:
+    with restore_backup(tmp_path / "backup", tmp_path / "restored", "--nodes=1") as restored:
         assert restored.execute("TABLE rates") == [(7,)]
         assert restored.fetch_value(BALANCE) == 0
 

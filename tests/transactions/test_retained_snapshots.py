@@ -7,12 +7,14 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness import wait_until
+from harness import run_mppctl, wait_until
 from harness.accounts import ACCOUNT_COUNT, create_accounts, run_in_background
+from harness.cleanup import wait_for_cleanup
 
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 DROP_ALL = "SELECT mpp.drop_snapshot(name) FROM mpp.snapshots"
 REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+OLD_BALANCE = "SELECT min((data).balance) FROM mpp.get_changes(NULL::accounts, 'base')"
 MAX_SNAPSHOT_COUNT = 1000
 
 
@@ -56,12 +58,7 @@ def check_retained_versions(cluster, expected_count):
     """Replaces every row, and checks the number of its old versions after their cleanup."""
     for _ in range(3):
         cluster.execute(DEPOSIT)
-    # A floor that has passed this DELETE has also passed the updates.
-    cluster.execute("CREATE TABLE marker AS SELECT generate_series(1, 64)")
-    cluster.execute("DELETE FROM marker")
-    query = "SELECT sum(dead_row_count) FROM mpp.get_node_sizes('marker')"
-    wait_until(lambda: cluster.fetch_value(query) == 0)
-    cluster.execute("DROP TABLE marker")
+    wait_for_cleanup(cluster)
     wait_until(lambda: count_old_versions(cluster) <= expected_count)
     assert count_old_versions(cluster) == expected_count
 
@@ -152,8 +149,35 @@ def test_dropped_snapshot_is_retained_for_an_older_transaction(cluster, session)
     session.execute(REPEATABLE_READ)
     cluster.execute(DROP_ALL)
     check_retained_versions(cluster, 2)
+    assert session.execute(OLD_BALANCE).fetchone() == (0,)
     session.execute("COMMIT")
     wait_until(lambda: count_old_versions(cluster) == 0)
+
+
+def test_resolved_snapshot_is_retained_until_its_reader_ends(cluster, session):
+    create_snapshot(session, "base")
+    session.execute(DEPOSIT)
+    session.execute(f"BEGIN; {OLD_BALANCE}")
+    cluster.execute(DROP_ALL)
+    check_retained_versions(cluster, 1)
+    session.execute("COMMIT")
+    wait_until(lambda: count_old_versions(cluster) == 0)
+
+
+def test_snapshot_keeps_its_partitions_when_its_predecessors_are_removed(cluster, session):
+    session.execute("CREATE TABLE months (id int) PARTITION BY LIST (id)")
+    for index in range(5):
+        session.execute(f"CREATE TABLE month_{index} AS SELECT {index} AS id")
+    for index in range(5):
+        attach = f"ALTER TABLE months ATTACH PARTITION month_{index} FOR VALUES IN ({index})"
+        session.execute("BEGIN; SELECT mpp.create_snapshot('aborted'); ROLLBACK")
+        session.execute(f"{REPEATABLE_READ}; {attach}; SELECT mpp.create_snapshot('{index}'); END")
+    for name in "013":
+        drop_snapshot(session, name)
+    wait_for_cleanup(cluster)
+    query = "SELECT (data).id FROM mpp.get_changes(NULL::months, %s) ORDER BY 1"
+    assert session.execute(query, ["2"]).fetchall() == [(2,), (3,), (4,)]
+    assert session.execute(query, ["4"]).fetchall() == [(4,)]
 
 
 def test_own_writes_are_never_omitted_silently(session):
@@ -261,6 +285,23 @@ def test_crash_keeps_exactly_the_committed_and_prepared_snapshots(cluster, sessi
     check_retained_versions(cluster, 2)
     cluster.execute("COMMIT PREPARED 'p'")
     assert list_names(cluster.connect()) == ["committed", "prepared"]
+
+
+def test_damaged_list_does_not_release_the_snapshots(cluster, session):
+    create_snapshot(session, "base")
+    session.execute(DEPOSIT)
+    coordinator = cluster.coordinator
+    cluster.stop(coordinator)
+    path = coordinator.data_directory / "global/9882"
+    content = path.read_bytes()
+    path.write_bytes(bytes(len(content)))
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=1", check=False)
+    wait_until(lambda: 'block 0 of file "global/9882" is empty' in coordinator.read_log())
+    coordinator.kill()
+    path.write_bytes(content)
+    cluster.start()
+    wait_for_cleanup(cluster)
+    assert cluster.fetch_value(OLD_BALANCE) == 0
 
 
 def test_commit_is_durable_with_synchronous_commit_off(cluster, session):

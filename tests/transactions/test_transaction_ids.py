@@ -8,6 +8,7 @@ import psycopg
 
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query
+from harness.cleanup import wait_for_cleanup
 from harness.manual_hosts import ManualHosts
 
 IDS_PER_BLOCK = 819
@@ -97,14 +98,48 @@ def test_drop_database_keeps_the_storage_that_an_orphaned_file_shares(start_clus
     assert cluster.fetch_value(make_balance_query()) == 0
 
 
-def restart_before_wraparound(cluster, remaining_id_count, *start_arguments):
-    """pg_resetwal stands in for two billion transactions."""
+def restart_at_gxid(cluster, next_gxid, *start_arguments):
+    """pg_resetwal stands in for billions of transactions."""
     bin_directory = cluster.fetch_value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")
     cluster.stop()
     directory = cluster.coordinator.data_directory
-    command = [f"{bin_directory}/pg_resetwal", f"-x{(1 << 31) - remaining_id_count}", "."]
+    epoch, next_xid = divmod(next_gxid, 1 << 32)
+    command = [f"{bin_directory}/pg_resetwal", f"-e{epoch}", f"-x{next_xid}", "."]
     subprocess.run(command, cwd=directory, user=directory.stat().st_uid, check=True)
     run_mppctl("start", "--dir", cluster.directory, "--timeout=60", *start_arguments)
+
+
+def restart_before_wraparound(cluster, remaining_id_count, *start_arguments):
+    restart_at_gxid(cluster, (1 << 31) - remaining_id_count, *start_arguments)
+
+
+def vacuum_all_databases(cluster, statement="VACUUM"):
+    for name in ("template0", "template1", "postgres"):
+        with cluster.connect(dbname=name) as connection:
+            connection.execute(statement)
+
+
+def test_named_snapshot_outlives_its_transaction_status_and_a_wraparound(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+    create_accounts(cluster)
+
+    def freeze_all_ids():
+        vacuum_all_databases(cluster, "VACUUM FREEZE")
+        return cluster.fetch_value("SELECT max(age(datfrozenxid)) < 100000 FROM pg_database")
+
+    for index in range(3):
+        cluster.execute(f"SELECT mpp.create_snapshot('{index}')")
+        cluster.execute("UPDATE accounts SET balance = balance + 1")
+        restart_at_gxid(cluster, (index + 1) * 1500 * IDS_PER_STATUS_FILE)
+        wait_until(freeze_all_ids)
+    assert not (cluster.coordinator.data_directory / "pg_xact/0000").exists()
+    wait_for_cleanup(cluster)
+    assert cluster.execute(
+        "SELECT name, retained_bytes > 0,"
+        " (SELECT min((data).balance) FROM mpp.get_changes(NULL::accounts, name))"
+        " FROM mpp.snapshots ORDER BY name"
+    ) == [(str(index), True, index) for index in range(3)]
 
 
 def test_savepoint_gets_an_id_during_the_wraparound_warning(start_cluster):
@@ -130,9 +165,7 @@ def test_vacuum_ends_the_stop_limit_of_transaction_ids(start_cluster):
     assert cluster.fetch_value(make_balance_query()) == 0
 
     def vacuum_and_deposit():
-        for name in ("template0", "template1", "postgres"):
-            with cluster.connect(dbname=name) as connection:
-                connection.execute("VACUUM")
+        vacuum_all_databases(cluster)
         return cluster.execute("UPDATE accounts SET balance = balance + 1") == []
 
     wait_until(vacuum_and_deposit, ignored_errors=(psycopg.errors.ProgramLimitExceeded,))
