@@ -33,6 +33,7 @@ struct SnapshotKey {
 
 // The command that created or dropped an entry.
 struct CommandStamp {
+  static constexpr size_t kFixedFieldCount = 3;
   // The top-level transaction, or kInvalidGxid if there is no such command.
   Gxid gxid = kInvalidGxid;
   // The id of the command's subtransaction, or `gxid` outside of one. It is reset once the command
@@ -56,8 +57,10 @@ struct SnapshotEntry {
   Oid owner_oid = InvalidOid;
   // A TimestampTz.
   int64_t creation_time = 0;
-  CommandStamp creator;
+  // serialize() omits trailing defaults. `dropper` precedes `creator`, which is always set, so that
+  // a drop needs no further space.
   CommandStamp dropper;
+  CommandStamp creator;
 
   [[nodiscard]] bool is_visible(const TransactionContext& reader) const {
     return creator.is_visible(reader) && !dropper.is_visible(reader);
