@@ -14,8 +14,9 @@ from harness import run_mppctl, wait_until
 from harness.accounts import run_in_background
 from harness.backups import restore_backup
 from harness.cleanup import wait_for_cleanup
-from harness.shards import flip_middle_bit, list_segment_files, wait_for_balance
+from harness.shards import list_segment_files, wait_for_balance
 from history.failover_faults import FailoverInjector
+from history.machine_faults import invert_middle_byte
 
 SETTINGS = {"mpp.segment_file_min_rows": 16, "mpp.peer_timeout": "3s", "mpp.scrub_pause": "1s"}
 # Each row version has its own `version`, so a lost deletion cannot cancel a lost insertion.
@@ -26,6 +27,8 @@ TABLES = {
 }
 ID_COUNT = 2000
 FAULT_KINDS = ("kill leader", "destroy leader", "kill cluster", "replace coordinator")
+# Lost connections, conflicts, shutdowns and damaged files; never "snapshot too old".
+FAULT_SQLSTATES = ("08", "40", "57", "XX001")
 REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ"
 ADVANCE_FEED = f"""
     {REPEATABLE_READ};
@@ -131,8 +134,8 @@ class SnapshotHistory:
                 try:
                     self.execute(draw_statement())
                     success_count += 1
-                except psycopg.OperationalError as error:
-                    assert (error.sqlstate or "08")[:2] in ("08", "40", "57"), error
+                except psycopg.Error as error:
+                    assert (error.sqlstate or "08").startswith(FAULT_SQLSTATES), error
             return success_count
 
         client = run_in_background(run_statements)
@@ -150,19 +153,23 @@ def resize_with_splits(cluster, history):
     assert history.execute(query) > old_shard_count
 
 
-def damage_segment_files(node):
-    """Returns when the node has found a damaged file."""
-    log_offset = len(node.read_log())
-    damaged_paths = set()
+def damage_segment_files(cluster, node):
+    """Returns when a replica has been found damaged, and all damaged files have been replaced."""
+    damaged_contents = {}
 
     def damage_new_files():
-        for path in set(list_segment_files(node)) - damaged_paths:
-            with suppress(FileNotFoundError, IndexError):
-                flip_middle_bit(path)
-                damaged_paths.add(path)
-        return "damaged" in node.read_log()[log_offset:]
+        for path in set(list_segment_files(node)) - set(damaged_contents):
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                invert_middle_byte(file.fileno())
+                damaged_contents[path] = file.read()
+        return any("because it is damaged" in server.read_log() for server in cluster.nodes)
+
+    def is_damaged(path):
+        with suppress(FileNotFoundError):
+            return path.read_bytes() == damaged_contents[path]
 
     wait_until(damage_new_files)
+    wait_until(lambda: not any(map(is_damaged, damaged_contents)))
 
 
 def check_restored_backup(cluster, history, directory):
@@ -181,7 +188,7 @@ def test_snapshot_plus_changes_equals_each_later_snapshot(start_cluster, tmp_pat
     events = [
         *(partial(injector.inject_fault, kind) for kind in FAULT_KINDS),
         partial(resize_with_splits, cluster, history),
-        lambda: damage_segment_files(generator.choice(cluster.data_nodes)),
+        lambda: damage_segment_files(cluster, generator.choice(cluster.data_nodes)),
         partial(check_restored_backup, cluster, history, tmp_path),
     ]
     generator.shuffle(events)
