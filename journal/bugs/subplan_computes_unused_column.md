@@ -1,9 +1,14 @@
-# A subquery below a coordinator join computes its unused columns (open)
+# A subplan computed rows and columns that its reader excludes
 
-- **Found by:** The independent review of queries.
-- **Symptom:** A division by zero in a column of a grouped or sorted view that the query does not use, if PostgreSQL's
-  executor runs the join above it, as for a volatile condition.
-- **Cause:** The subquery becomes an `MppQuery` with all its columns before PostgreSQL's planner removes the unused ones.
-- **Fix:** Open; none was tried.
-- **Test:** `test_unused_column_below_a_coordinator_join_raises_no_error` in `tests/queries/test_speculative_errors.py` is an
-  expected failure.
+- **Found by:** The independent review of queries, and cases from public bug reports.
+- **Symptom:** A division by zero in a grouped, sorted, DISTINCT or window view, if PostgreSQL's executor reads it, as in
+  a single-row write. The column was unused, or the row was excluded by WHERE, a join equality or a correlation.
+- **Cause:** The subquery becomes an `MppQuery` before PostgreSQL's planner derives filters and finds unused columns.
+  The splitter copied only the literal WHERE conjuncts of the direct parent.
+- **Fix:** `push_down_into_subplan` runs when the plan is created, and takes both from PostgreSQL's relation. It replaces
+  that copy, and costs a second analysis of the subplan.
+- **Correlations:** Running the engine for each outer row would scan a fact table as often, so that was rejected. The view
+  is computed once. Only after an error does PostgreSQL repeat it for each outer row, with the filter. For 300 lookups in
+  a view over 2 million rows, single runs on a busy machine took 34 ms without an error and 302 ms with one.
+- **Test:** `tests/queries/test_view_filters.py`, and `test_unused_column_below_a_coordinator_join_raises_no_error` in
+  `tests/queries/test_speculative_errors.py`.

@@ -486,3 +486,18 @@ def test_cursor_with_random_values_does_not_expand_its_series(connection):
                FROM (SELECT generate_series(id, 1e15::bigint) AS n FROM starts) series"""
         )
         assert connection.execute("FETCH 2 FROM shares").fetchall() == [(10, True), (5, True)]
+
+
+@pytest.mark.parametrize("function", ["lock_ids", "wrap_ids"])
+@pytest.mark.parametrize("clauses", ["FOR SHARE", "LIMIT 5 FOR UPDATE"])
+def test_locking_function_is_inlined_in_each_call(events, function, clauses):
+    events.execute(
+        f"""CREATE FUNCTION lock_ids(int) RETURNS SETOF int STABLE LANGUAGE sql AS
+            'SELECT id FROM events WHERE key = $1 {clauses}';
+            CREATE FUNCTION wrap_ids(int) RETURNS SETOF int STABLE LANGUAGE sql AS
+            'SELECT * FROM lock_ids($1) LIMIT 3'"""
+    )
+    for key in range(20):
+        events.assert_same_result(
+            f"SELECT count(*) FROM {function}({key}) a JOIN {function}({key}) b ON a = b"
+        )

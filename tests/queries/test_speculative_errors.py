@@ -132,7 +132,6 @@ def test_row_limit_of_spi_stops_a_modification(parts):
     assert parts.assert_same_error(f"DO 'DECLARE result int; BEGIN {statement}; END'") == "P0003"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subplan computes all its columns")
 def test_unused_column_below_a_coordinator_join_raises_no_error(oracle):
     oracle.execute(
         """CREATE TABLE amounts AS SELECT generate_series(0, 5) AS id;

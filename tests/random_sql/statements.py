@@ -82,6 +82,13 @@ RETURNED_VALUES = [
     "add_tax(s.amount), get_limit()",
     "(SELECT count(*) FROM staging WHERE staging.account = s.account)",
 ]
+# Each divides by zero for account 0.
+RATIO_QUERIES = [
+    "SELECT account, sum(id) / sum(account) AS ratio FROM staging GROUP BY account",
+    "SELECT account, max(id / account) AS ratio FROM staging GROUP BY account ORDER BY 2",
+    "SELECT DISTINCT account, 100 / account AS ratio FROM staging",
+    "SELECT DISTINCT account, 999 / sum(account) OVER (PARTITION BY account) AS ratio FROM staging",
+]
 
 
 @dataclass(frozen=True)
@@ -145,6 +152,8 @@ class StatementGenerator:
                 self.draw_update,
                 self.draw_merge,
                 self.draw_arbitrary_change,
+                self.draw_subquery_lookup,
+                self.draw_sorted_groups,
             ]
         )()
 
@@ -179,6 +188,32 @@ class StatementGenerator:
             for _ in range(2)
         ]
         return Statement(f"SELECT id, {', '.join(calls)} FROM sales")
+
+    def draw_sorted_groups(self):
+        key = self.rng.choice(["account", "city", "day"])
+        source = f"(SELECT * FROM sales WHERE {self.draw_predicate()} ORDER BY {key}, -id) sorted"
+        return Statement(
+            f"SELECT DISTINCT ON ({key}) id, {self.rng.choice(AMOUNTS)} FROM {source}"
+            + self.rng.choice(["", f" ORDER BY {key}"])
+        )
+
+    def draw_subquery_lookup(self):
+        """Returns a statement whose filter protects the select list of a subquery."""
+        ratios = f"({self.rng.choice(RATIO_QUERIES)}) r (key, ratio)"
+        value = self.rng.choice(["3", "get_limit()", "(SELECT account FROM limits)"])
+        lookup = f"(SELECT ratio FROM {ratios} WHERE key = {self.rng.choice([value, 's.account'])})"
+        rows = f"account > 0 AND id % 20 = 0 AND {self.draw_predicate()}"
+        return Statement(
+            self.rng.choice(
+                [
+                    f"UPDATE sales s SET amount = {lookup} WHERE {rows}",
+                    f"SELECT id, {lookup} FROM sales s WHERE {rows} FOR UPDATE",
+                    f"UPDATE sales s SET amount = ratio FROM {ratios}"
+                    f" WHERE key = account AND {self.rng.choice(['key', 'account'])} = {value}",
+                    f"SELECT id FROM sales JOIN {ratios} ON get_identity(account) = key",
+                ]
+            )
+        )
 
     def draw_source(self, min_id):
         """Returns rows with distinct ids from `min_id` on."""

@@ -28,6 +28,9 @@ enum QueryScanField {
   kIsCustomPlanField,
   // QueryAnalysis::partition_lists.
   kPartitionListsField,
+  // Conjuncts that PostgreSQL applies above the scan, as further WHERE conditions of its Query.
+  // They may have executor parameters. Only a repetition after an error of the engine uses them.
+  kRepetitionFiltersField,
 };
 
 enum PostgresSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };
@@ -41,6 +44,8 @@ enum TableScanField {
   kIsOrderUnusedField,
   // A Boolean: the scan's query may read a setting that the statement changes between two rows.
   kReadsChangedSettingField,
+  // A Boolean: the scan was planned in plan_with_sorted_scans().
+  kIsSortedField,
 };
 
 template <typename T>

@@ -199,6 +199,11 @@ std::string_view get_builtin_symbol(Oid function_oid) {
   return index == InvalidOidBuiltinMapping ? std::string_view() : fmgr_builtins[index].funcName;
 }
 
+bool has_locking_clause(void* tree) {
+  return has_descendant(
+      tree, [](Node* node, Index) { return IsA(node, Query) && as<Query>(node)->rowMarks != NIL; });
+}
+
 bool has_sublink(void* expression) {
   return has_descendant(expression, [](Node* node, Index) { return IsA(node, SubLink); });
 }

@@ -59,6 +59,7 @@ bool calls_mutable_user_function(Node* node);
 std::string_view get_builtin_symbol(Oid function_oid);
 
 bool has_sublink(void* expression);
+bool has_locking_clause(void* tree);
 bool is_deeper_than(void* node, int level_count);
 
 // C-style code. `index` is the number of a range table entry.

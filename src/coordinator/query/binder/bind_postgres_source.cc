@@ -185,11 +185,7 @@ size_t Binder::add_postgres_source(void* identity, Query* query) {
   if (const char* name = find_side_effect(as_node(query))) {
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
-  if (has_descendant(query, [](Node* node, Index) {
-        return IsA(node, Query) && as<Query>(node)->rowMarks != NIL;
-      })) {
-    throw UnsupportedQuery("a locking clause");
-  }
+  if (has_locking_clause(query)) throw UnsupportedQuery("a locking clause");
   const int first_width = list_length(expand_columns(linitial_node(RangeTblEntry, query->rtable)));
   foreach_node(TargetEntry, target, query->targetList) {
     const auto* column = as<Var>(target->expr);

@@ -9,12 +9,14 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/query/planning/planner_hook.h"
+#include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
@@ -240,7 +242,8 @@ bool EngineScan::needs_repeatable_order() const {
            });
   }
   if (boolVal(list_nth(node_->custom_private, kIsOrderUnusedField))) return false;
-  return is_in_stable_function() || have_parameters_changed_;
+  return is_in_stable_function() || have_parameters_changed_ ||
+         boolVal(list_nth(node_->custom_private, kIsSortedField));
 }
 
 BoundQuery EngineScan::bind_plan() {
@@ -330,7 +333,7 @@ bool EngineScan::prepare_plan() {
   may_restart_late_ = may_restart_ && may_emit_rows_early(bound_.plan);
   // The filters of a plain table scan run in PostgreSQL's order.
   has_speculative_errors_ = query_fields_ != NIL &&
-                            (bound_.has_value_order ||
+                            (bound_.has_value_order || get_repetition_filters() != NIL ||
                              has_speculative_errors(bound_.plan, may_stop_early_ && !destination_));
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
@@ -378,6 +381,10 @@ bool EngineScan::avoid_failed_exchange(const std::string& code) {
 }
 
 void EngineScan::start_query() {
+  if (is_repetition_filtered_) {
+    MemoryContextReset(memory_);
+    return start_repetition();
+  }
   // This empty request does not wait. It keeps the session's grant between attempts, so that a
   // restart does not queue again.
   const AdmissionGrant retained_grant(AdmissionRequest{});
@@ -472,19 +479,46 @@ PlannedStmt* EngineScan::plan_in_postgres(const Query* query) const {
   return statement;
 }
 
-std::unique_ptr<PostgresStatement> EngineScan::start_in_postgres(const Query* query) {
+List* EngineScan::get_repetition_filters() const {
+  // The filters do not match the operand query of a projection, or a plan that was saved.
+  if (is_table_scan() || projection_ || are_partitions_changed_) return NIL;
+  return get_field<List>(query_fields_, kRepetitionFiltersField);
+}
+
+PlannedStmt* EngineScan::plan_filtered_repetition() {
+  Node* filters = ConstantFolder(&state_->ss.ps).fold_row_expression(get_repetition_filters());
+  Query* query = call_postgres([&] {
+    Query* copy = copy_node(get_field<Query>(query_fields_, kQueryField));
+    copy->jointree->quals =
+        make_and_qual(as_node(make_ands_explicit(as<List>(filters))), copy->jointree->quals);
+    return copy;
+  });
+  is_repetition_filtered_ = have_parameters_changed_ = true;
+  const auto plan = [&] { return plan_in_postgres(query); };
+  return call_postgres([&] { return has_arbitrary_result(query); }) ? plan_with_sorted_scans(plan)
+                                                                    : plan();
+}
+
+PlannedStmt* EngineScan::get_saved_plan() {
   if (planning_error_) throw Error(planning_error_->get_info());
+  const auto* query = get_field<Query>(query_fields_, kQueryField);
   if (!saved_plans_.contains(query)) {
     const MemoryContextScope scope(state_->ss.ps.state->es_query_cxt);
     saved_plans_.emplace(query, plan_in_postgres(query));
   }
-  PlannedStmt* plan = saved_plans_.at(query);
+  return saved_plans_.at(query);
+}
+
+void EngineScan::start_repetition() {
+  const MemoryContextScope scope(memory_);
+  PlannedStmt* plan =
+      get_repetition_filters() != NIL ? plan_filtered_repetition() : get_saved_plan();
   call_postgres([&] { remove_dropped_permissions(*plan); });
-  std::unique_ptr<PostgresStatement> statement;
   context_.run_in_context([&] {
-    statement = std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_);
+    repetition_ = std::make_unique<PostgresStatement>(plan, state_->ss.ps.state, resource_owner_);
   });
-  return statement;
+  // Reading ahead could raise the error again, for a row that is never fetched.
+  read_repetition_ = repetition_->create_reader(may_stop_early_ ? 1 : kBatchRowCount);
 }
 
 void EngineScan::save_postgres_plans() {
@@ -526,10 +560,7 @@ void EngineScan::repeat_in_postgres(const Error& error) {
   if (plan_) start_postgres_statements();
   if (destination_ && destination_->take_over_after_error()) return;
   destination_.reset();
-  const MemoryContextScope scope(memory_);
-  repetition_ = start_in_postgres(get_field<Query>(query_fields_, kQueryField));
-  // Reading ahead could raise the error again, for a row that is never fetched.
-  read_repetition_ = repetition_->create_reader(may_stop_early_ ? 1 : kBatchRowCount);
+  start_repetition();
 }
 
 // Raises `error` if the repetition does not have all `rows`.
@@ -572,7 +603,7 @@ void EngineScan::start_engine_query() {
   if (hold_back_batches(may_restart_late_ ? SIZE_MAX : kMaxHeldBytes) && has_speculative_errors_) {
     returned_rows_ = std::make_unique<ReturnedRows>(SIZE_MAX);
     returned_row_count_ = 0;
-    can_match_rows_ = !is_plan_adapted_ && !call_postgres([&] {
+    can_match_rows_ = !is_plan_adapted_ && get_repetition_filters() == NIL && !call_postgres([&] {
       return has_arbitrary_result(get_field<Query>(query_fields_, kQueryField));
     });
     if (!can_match_rows_ && bound_.has_multiplied_rows) {
@@ -645,8 +676,10 @@ bool EngineScan::read_batch(size_t index, Batch& batch) {
 }
 
 EngineScan& EngineScan::get_row_source() {
-  const bool has_same_rows =
-      original_ != nullptr && !have_parameters_changed_ && !original_->have_parameters_changed_;
+  // If the original started now, its repetition filters would not have this scan's parameters.
+  const bool has_same_rows = original_ != nullptr && !have_parameters_changed_ &&
+                             !original_->have_parameters_changed_ &&
+                             (original_->has_started_ || get_repetition_filters() == NIL);
   return has_same_rows ? *original_ : *this;
 }
 
@@ -744,7 +777,7 @@ void EngineScan::restart(bool have_parameters_changed) {
   next_batch_index_ = 0;
   have_parameters_changed &= query_fields_ == NIL;
   have_parameters_changed_ |= have_parameters_changed;
-  if (have_parameters_changed || !stored_batches_) discard_rows();
+  if (have_parameters_changed || is_repetition_filtered_ || !stored_batches_) discard_rows();
 }
 
 void EngineScan::finish() {

@@ -151,7 +151,11 @@ class EngineScan {
   void hold_back_next_batch();
   [[nodiscard]] bool can_repeat_after(const Error& error) const;
   PlannedStmt* plan_in_postgres(const Query* query) const;
-  std::unique_ptr<PostgresStatement> start_in_postgres(const Query* query);
+  [[nodiscard]] List* get_repetition_filters() const;
+  // Plans the query with those filters, for the current values of their parameters.
+  PlannedStmt* plan_filtered_repetition();
+  PlannedStmt* get_saved_plan();
+  void start_repetition();
   void repeat_in_postgres(const Error& error);
   void skip_returned_rows(ReturnedRows& rows, const Error& error);
   bool fetch_new_batch(Batch& batch);
@@ -221,6 +225,8 @@ class EngineScan {
   // Set instead of `query_` while PostgreSQL repeats the query.
   std::unique_ptr<PostgresStatement> repetition_;
   ExternalSource read_repetition_;
+  // The query has failed without its repetition filters, so each rescan repeats it with them.
+  bool is_repetition_filtered_ = false;
   absl::flat_hash_map<const Query*, PlannedStmt*> saved_plans_;
   // These two are set by save_postgres_plans().
   bool are_partitions_changed_ = false;

@@ -190,7 +190,7 @@ DistributedSubplan* try_distribute(Query* query, const char** reason) {
       char* fallback_reason = pstrdup(*reason != nullptr ? *reason : "");
       *subplan = {query,
                   make_list({makeString(fallback_reason), query, analysis.relation_oids, sources,
-                             makeBoolean(false), analysis.partition_lists}),
+                             makeBoolean(false), analysis.partition_lists, NIL}),
                   list_concat(analysis.invalidation_items, folder.get_invalidation_items())};
       return subplan;
     });

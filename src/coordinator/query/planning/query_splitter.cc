@@ -10,7 +10,6 @@ extern "C" {
 #include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
-#include "parser/parse_relation.h"
 #include "rewrite/rewriteManip.h"
 }
 
@@ -281,20 +280,16 @@ void inline_ctes(Query* query) {
     const auto* cte = list_nth_node(CommonTableExpr, query->cteList, position);
     if (cte->cterefcount == 1 && cte->ctematerialized != CTEMaterializeAlways &&
         as<Query>(cte->ctequery)->commandType == CMD_SELECT &&
-        !contain_volatile_functions(cte->ctequery) && !call_cpp([&] {
-          return has_descendant(cte->ctequery, [](Node* node, Index) {
-            return IsA(node, Query) && as<Query>(node)->rowMarks != NIL;
-          });
-        })) {
+        !contain_volatile_functions(cte->ctequery) &&
+        !call_cpp([&] { return has_locking_clause(cte->ctequery); })) {
       query->cteList = list_delete_nth_cell(query->cteList, position);
       replace_references(query, *cte);
     }
   }
 }
 
-// PostgreSQL moves nothing into a placeholder. So that the subquery at range table entry `index`
-// evaluates no more than it would in a PostgreSQL plan, its select list stays above the placeholder
-// if PostgreSQL would merge it into `parent`. Otherwise it gets a copy of the filters of `parent`.
+// So that the subquery at range table entry `index` evaluates no more than it would in a PostgreSQL
+// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`.
 void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
   auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
   Query* query = entry->subquery;
@@ -309,15 +304,6 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
     if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
       try_split(query, SplitPoint::kJoin, result);
     }
-    return;
-  }
-  // Such a parent is split at its own join, together with its filters.
-  if (list_length(parent->rtable) == 1) return;
-  if (Node* filter = call_cpp([&] { return copy_restrictions(parent, index); })) {
-    List* columns = NIL;
-    expandRTE(entry, 1, 0, VAR_RETURNING_DEFAULT, -1, true, nullptr, &columns);
-    entry->subquery = make_single_entry_query(copy_node(entry), nullptr, columns);
-    entry->subquery->jointree->quals = filter;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/query/planning/repeated_functions.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/planning/distributed_subplan.h"
+#include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "postgres/subtransaction.h"
 
@@ -100,6 +102,8 @@ struct RepeatedFunctions {
   List* oids = NIL;
   // A plan for the values of the parameters may find that the calls differ.
   bool depends_on_parameters = false;
+  // A repeated function locks rows, which a stable function may do only if it is inlined.
+  bool needs_sorted_scans = false;
 };
 
 // Searches a statement and the bodies that it would inline. Methods throw PostgresError.
@@ -130,6 +134,10 @@ class CallSearch {
         List* arguments = get_arguments(call);
         List* others = get_arguments(other);
         if (!call_postgres([&] { return may_be_equal_arguments(arguments, others); })) continue;
+        if (locking_calls_.contains(call)) {
+          result.needs_sorted_scans = true;
+          continue;
+        }
         result.oids =
             call_postgres([&] { return list_append_unique_oid(result.oids, call->funcid); });
         result.depends_on_parameters |= has_parameter(arguments) || has_parameter(others);
@@ -147,9 +155,13 @@ class CallSearch {
     Query* body = find_inlined_body(entry, *call);
     if (body == nullptr) return false;
     enclosing_oids_.push_back(call->funcid);
+    const size_t locking_call_count = locking_calls_.size();
     const bool is_distributed =
         add_calls(body) || call_postgres([&] { return reads_distributed_table(body); });
     enclosing_oids_.pop_back();
+    if (locking_calls_.size() > locking_call_count || has_locking_clause(body)) {
+      locking_calls_.insert(call);
+    }
     if (is_distributed && call_postgres([&] { return has_arbitrary_result(body); })) {
       arbitrary_calls_.push_back(call);
     }
@@ -159,6 +171,8 @@ class CallSearch {
   std::vector<const FuncExpr*> calls_;
   // Those whose inlined body has arbitrary rows of a distributed table.
   std::vector<const FuncExpr*> arbitrary_calls_;
+  // Those whose body, or a body that it inlines, has a locking clause.
+  absl::flat_hash_set<const FuncExpr*> locking_calls_;
   // The functions whose bodies are being searched; one may be recursive.
   std::vector<Oid> enclosing_oids_;
 };
@@ -172,13 +186,17 @@ PlannedStmt* plan_with_repeated_functions(Query* statement,
     search.add_calls(statement);
     return search.list_repeated_functions();
   });
-  if (functions.oids == NIL) return plan();
+  const auto plan_statement = [&] {
+    if (!functions.needs_sorted_scans) return plan();
+    return call_cpp([&] { return plan_with_sorted_scans([&] { return call_postgres(plan); }); });
+  };
+  if (functions.oids == NIL) return plan_statement();
   List* const enclosing_oids = repeated_function_oids;
   PlannedStmt* volatile result = nullptr;
   repeated_function_oids = list_concat(functions.oids, enclosing_oids);
   PG_TRY();
   {
-    result = plan();
+    result = plan_statement();
   }
   PG_FINALLY();
   {

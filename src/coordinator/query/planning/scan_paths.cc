@@ -10,6 +10,7 @@
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/scan_reduction.h"
+#include "coordinator/query/planning/subplan_pushdown.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
 
@@ -35,6 +36,8 @@ constexpr double kMaxCachedRowCount = 5000;
 
 // Set while plan_without_speculation() runs.
 bool are_failing_filters_local = false;
+// Set while plan_with_sorted_scans() runs.
+bool are_scans_sorted = false;
 
 bool has_outer_parameter(PlannerInfo* root, Node* clause) {
   return root->query_level > 1 && call_cpp([&] {
@@ -148,7 +151,8 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
                                     make_reduction_fields(*entry, attribute_numbers),
                                     makeBoolean(is_order_unused(root)),
-                                    makeBoolean(reads_any_setting(root->parse, changed_settings))});
+                                    makeBoolean(reads_any_setting(root->parse, changed_settings)),
+                                    makeBoolean(are_scans_sorted)});
   return &scan->scan.plan;
 }
 
@@ -157,7 +161,8 @@ Plan* plan_query_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   CustomScan* scan = makeNode(CustomScan);
   scan->methods = &kQueryScanMethods;
   scan->flags = path->flags;
-  scan->custom_private = path->custom_private;
+  scan->custom_private = push_down_into_subplan(root, as<List>(linitial(path->custom_private)),
+                                                as<List>(lsecond(path->custom_private)));
   scan->custom_scan_tlist = make_placeholder_targets(*planner_rt_fetch(relation->relid, root),
                                                      static_cast<int>(relation->relid));
   scan->scan.plan.targetlist = targets;
@@ -198,11 +203,10 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
   CustomPath* path = makeNode(CustomPath);
   path->flags = CUSTOMPATH_SUPPORT_PROJECTION;
   path->methods = subplan_fields != NIL ? &kQueryPathMethods : &kTablePathMethods;
-  path->custom_private =
-      subplan_fields != NIL
-          ? subplan_fields
-          : make_list(
-                {makeString(pstrdup(fallback_reason ? fallback_reason : "")), changed_settings});
+  path->custom_private = make_list(
+      {subplan_fields != NIL ? as_node(subplan_fields)
+                             : as_node(makeString(pstrdup(fallback_reason ? fallback_reason : ""))),
+       changed_settings});
   path->path.pathtype = T_CustomScan;
   path->path.parent = relation;
   path->path.pathtarget = relation->reltarget;
@@ -214,6 +218,13 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
   relation->pathlist = relation->partial_pathlist = NIL;
   relation->consider_parallel = false;
   add_path(relation, &path->path);
+}
+
+PlannedStmt* plan_with_sorted_scans(absl::FunctionRef<PlannedStmt*()> plan) {
+  const absl::Cleanup restore_flag = [previous = std::exchange(are_scans_sorted, true)] {
+    are_scans_sorted = previous;
+  };
+  return plan();
 }
 
 PlannedStmt* plan_without_speculation(const Query* query, ParamListInfo parameters) {

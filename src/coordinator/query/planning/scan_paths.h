@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "postgres/server.h"
 
 extern "C" {
@@ -14,6 +16,10 @@ namespace mpp {
 // `changed_settings`. C-style code.
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
                      const char* fallback_reason, List* changed_settings);
+
+// Returns the result of `plan`, whose table scans emit their rows in a repeatable order. `plan`
+// reports errors with exceptions.
+PlannedStmt* plan_with_sorted_scans(absl::FunctionRef<PlannedStmt*()> plan);
 
 // Returns a PostgreSQL plan of the SELECT `query` in which the data nodes only scan, and apply the
 // filters that cannot raise an error. Throws PostgresError.

@@ -1,0 +1,110 @@
+"""A filter protects the select list of a view, also if PostgreSQL's executor reads that view."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+
+# Each divides by zero for store 0.
+VIEWS = {
+    "grouped": "SELECT store_id, sum(amount) / sum(quantity) AS price FROM lines GROUP BY 1",
+    "argument": "SELECT store_id, max(amount / quantity) AS price FROM lines GROUP BY 1",
+    "distinct": "SELECT DISTINCT store_id, amount / quantity AS price FROM lines",
+    "window": "SELECT store_id, amount / sum(quantity) OVER (PARTITION BY store_id) AS price"
+    " FROM lines",
+    "sorted": "SELECT store_id, amount / quantity AS price FROM lines ORDER BY 2",
+    "union": "SELECT store_id, max(amount / quantity) AS price FROM lines GROUP BY 1"
+    " UNION ALL SELECT -store_id, min(amount) FROM lines WHERE store_id > 0 GROUP BY 1",
+}
+LOOKUP = "(SELECT price FROM prices p WHERE p.store_id = s.store_id)"
+STATEMENTS = [
+    "INSERT INTO stores VALUES (99, (SELECT price FROM prices WHERE store_id = 2))",
+    "INSERT INTO stores VALUES (99, (SELECT price FROM prices WHERE store_id = (SELECT 2)))",
+    "INSERT INTO stores VALUES (99, (SELECT price FROM prices WHERE store_id = get_stable(2)))",
+    "INSERT INTO stores VALUES (99, (SELECT price FROM prices WHERE get_stable(store_id) = 2))",
+    "INSERT INTO stores VALUES (99, (SELECT price FROM (TABLE prices) p WHERE store_id = 2))",
+    "UPDATE stores s SET price = p.price FROM prices p"
+    " WHERE p.store_id = s.store_id AND s.store_id = 2",
+    "DELETE FROM stores WHERE store_id = 2"
+    " AND store_id IN (SELECT store_id FROM prices WHERE price > 0)",
+    "MERGE INTO stores s USING prices p ON p.store_id = s.store_id AND s.store_id = 2"
+    " WHEN MATCHED THEN UPDATE SET price = p.price",
+    f"UPDATE stores s SET price = {LOOKUP}",
+    f"UPDATE stores s SET price = get_volatile(1) + {LOOKUP} WHERE store_id = 3",
+    f"DELETE FROM stores s WHERE {LOOKUP} > 9 RETURNING {LOOKUP}",
+    f"INSERT INTO stores AS s VALUES (3) ON CONFLICT (store_id) DO UPDATE SET price = {LOOKUP}",
+    f"SELECT {LOOKUP} FROM stores s FOR UPDATE",
+    "SELECT p.price FROM stores s LEFT JOIN prices p USING (store_id)"
+    " WHERE s.store_id = 2 FOR UPDATE OF s",
+    f"SELECT p.price FROM stores s, LATERAL ({LOOKUP} LIMIT 1) p FOR SHARE OF s",
+]
+
+
+def create_schema(oracle, view):
+    oracle.execute(
+        f"""
+        CREATE TABLE lines AS SELECT n AS store_id, n AS quantity, n * n AS amount
+            FROM generate_series(0, 30) n;
+        CREATE TABLE stores (store_id int PRIMARY KEY, price bigint);
+        INSERT INTO stores SELECT generate_series(1, 12);
+        ANALYZE lines, stores;
+        CREATE VIEW prices AS {VIEWS[view]};
+        CREATE FUNCTION get_volatile(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE FUNCTION get_stable(int) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT $1); END';
+        """
+    )
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_excluded_rows_of_a_view_raise_no_error(oracle, view):
+    create_schema(oracle, view)
+    for statement in STATEMENTS:
+        oracle.execute("BEGIN")
+        oracle.assert_same_result(statement)
+        oracle.assert_same_result("TABLE stores")
+        oracle.execute("ROLLBACK")
+    oracle.execute(f"EXPLAIN ANALYZE SELECT {LOOKUP} FROM stores s FOR UPDATE")
+    oracle.execute("INSERT INTO stores VALUES (0)")
+    assert oracle.assert_same_error(f"UPDATE stores s SET price = {LOOKUP}") == "22012"
+
+
+def test_generic_plan_filters_a_view_by_each_value(oracle):
+    create_schema(oracle, "grouped")
+    oracle.execute(
+        f"""SET plan_cache_mode = force_generic_plan;
+            PREPARE add_prices(int) AS UPDATE stores s
+                SET price = {LOOKUP} + (SELECT price FROM prices WHERE store_id = $1) RETURNING *"""
+    )
+    for store_id in ["2", "0", "NULL", "7"]:
+        oracle.assert_same_outcome(f"EXECUTE add_prices({store_id})")
+
+
+def test_filter_stays_above_a_security_barrier(oracle):
+    create_schema(oracle, "grouped")
+    oracle.execute(
+        """CREATE VIEW visible_lines WITH (security_barrier) AS SELECT DISTINCT store_id FROM lines
+           WHERE store_id IN (SELECT store_id FROM stores)"""
+    )
+    oracle.assert_same_result(
+        "INSERT INTO stores VALUES"
+        " (99, (SELECT store_id FROM visible_lines WHERE 12 / store_id = 6)) RETURNING *"
+    )
+
+
+def test_recheck_filters_a_view_by_the_new_row(oracle, connect):
+    create_schema(oracle, "grouped")
+    writer = connect()
+    writer.execute("UPDATE stores SET price = 4")
+    writer.execute("BEGIN; UPDATE stores SET price = 20 WHERE store_id = 1")
+    statement = """UPDATE stores s SET price = (SELECT -price FROM prices WHERE store_id = s.price)
+                   WHERE store_id = 1 RETURNING price"""
+    blockers = f"SELECT pg_blocking_pids({oracle.mpp.info.backend_pid})"
+    with ThreadPoolExecutor() as executor:
+        update = executor.submit(oracle.mpp.execute, statement)
+        try:
+            wait_until(lambda: writer.execute(blockers).fetchone()[0])
+        finally:
+            writer.execute("COMMIT")
+        assert update.result().fetchall() == [(-20,)]
