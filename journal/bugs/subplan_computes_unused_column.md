@@ -10,5 +10,7 @@
 - **Correlations:** Running the engine for each outer row would scan a fact table as often, so that was rejected. The view
   is computed once. Only after an error does PostgreSQL repeat it for each outer row, with the filter. For 300 lookups in
   a view over 2 million rows, single runs on a busy machine took 34 ms without an error and 302 ms with one.
+- **Volatile filters** cannot be copied. The select list of a plain or grouped view then stays above the placeholder.
+  That is still open if a SELECT joins the view, because the join would have to leave the nodes.
 - **Test:** `tests/queries/test_view_filters.py`, and `test_unused_column_below_a_coordinator_join_raises_no_error` in
   `tests/queries/test_speculative_errors.py`.

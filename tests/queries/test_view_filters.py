@@ -70,6 +70,28 @@ def test_excluded_rows_of_a_view_raise_no_error(oracle, view):
     assert oracle.assert_same_error(f"UPDATE stores s SET price = {LOOKUP}") == "22012"
 
 
+@pytest.mark.parametrize(
+    "source", ["prices", "(SELECT store_id, amount / quantity AS price FROM lines)"]
+)
+def test_volatile_filter_precedes_the_select_list_of_a_view(oracle, source):
+    create_schema(oracle, "grouped")
+    for statement in [
+        f"SELECT * FROM {source} p WHERE store_id = get_volatile(2)",
+        f"SELECT sum(price) FROM {source} p WHERE get_volatile(store_id) > 0 AND store_id < 9",
+        f"UPDATE stores s SET price = p.price FROM {source} p"
+        " WHERE p.store_id = s.store_id AND get_volatile(p.store_id) = 2 RETURNING s.*",
+    ]:
+        oracle.assert_same_result(statement)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes join before the filter")
+def test_volatile_filter_precedes_the_select_list_of_a_joined_view(oracle):
+    create_schema(oracle, "grouped")
+    oracle.assert_same_result(
+        "SELECT price FROM prices p JOIN lines USING (store_id) WHERE get_volatile(p.store_id) = 2"
+    )
+
+
 def test_generic_plan_filters_a_view_by_each_value(oracle):
     create_schema(oracle, "grouped")
     oracle.execute(

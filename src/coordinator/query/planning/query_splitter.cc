@@ -10,6 +10,7 @@ extern "C" {
 #include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
+#include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
 }
 
@@ -288,8 +289,22 @@ void inline_ctes(Query* query) {
   }
 }
 
+bool has_side_effect_in_filter(const Query& query) {
+  return query.jointree != nullptr && query.jointree->quals != nullptr &&
+         call_cpp([&] { return find_side_effect(query.jointree->quals); }) != nullptr;
+}
+
+// Returns whether the lower part of `query` would only read one subquery.
+bool reads_only_subquery(const Query& query) {
+  const List* items = query.jointree->fromlist;
+  return !query.hasSubLinks && list_length(items) == 1 && IsA(linitial(items), RangeTblRef) &&
+         rt_fetch(linitial_node(RangeTblRef, items)->rtindex, query.rtable)->rtekind ==
+             RTE_SUBQUERY;
+}
+
 // So that the subquery at range table entry `index` evaluates no more than it would in a PostgreSQL
-// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`.
+// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`, or
+// would apply a filter to its groups that the engine cannot evaluate.
 void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
   auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
   Query* query = entry->subquery;
@@ -304,6 +319,9 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
     if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
       try_split(query, SplitPoint::kJoin, result);
     }
+  } else if (is_aggregated(*query) && !query->hasWindowFuncs && query->distinctClause == NIL &&
+             query->limitCount == nullptr && has_side_effect_in_filter(*parent)) {
+    try_split(query, SplitPoint::kAggregation, result);
   }
 }
 
@@ -333,7 +351,8 @@ bool split_subqueries(Node* node, void* context) {
 void split_query(Query* query, bool is_self_contained, SplitResult& result) {
   check_stack_depth();
   if (is_self_contained && query->setOperations == nullptr && query->rowMarks == NIL &&
-      !query->hasModifyingCTE) {
+      !query->hasModifyingCTE &&
+      !(has_side_effect_in_filter(*query) && reads_only_subquery(*query))) {
     const bool has_late_steps =
         query->sortClause != NIL || query->limitCount != nullptr || query->hasWindowFuncs;
     const bool is_split =
