@@ -14,6 +14,7 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/xlog.h"
 #include "catalog/pg_inherits.h"
+#include "storage/lmgr.h"
 #include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/timestamp.h"
@@ -73,6 +74,22 @@ InheritanceLinks read_inheritance(Snapshot snapshot) {
   });
   std::ranges::sort(links);
   return links;
+}
+
+// Queries read the latest partitions, also with an older snapshot. A change scan would report the
+// rows of a partition that `links` lacks as new, although the transaction may have read them.
+void check_read_partitions(const InheritanceLinks& links) {
+  InheritanceLinks changed_links;
+  std::ranges::set_symmetric_difference(links, read_inheritance(LatestSnapshot().get()),
+                                        std::back_inserter(changed_links));
+  for (const auto& [child_oid, parent_oid] : changed_links) {
+    if (!call_postgres(
+            [&] { return CheckRelationOidLockedByMe(parent_oid, AccessShareLock, true); }))
+      continue;
+    throw Error(sqlstate::kSerializationFailure,
+                "could not serialize access due to a concurrent change of partitions", {},
+                "Retry the transaction.");
+  }
 }
 
 // Locks `key`, and returns its newest entry unless that is dropped.
@@ -144,6 +161,7 @@ void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot) {
                             .creation_time = GetCurrentTimestamp(),
                             .creator = make_command_stamp()};
   const InheritanceLinks links = read_inheritance(snapshot);
+  if (IsolationUsesXactSnapshot()) check_read_partitions(links);
   update_retained_snapshots([&](SnapshotEntries& entries) {
     hit_fault_point("snapshot_before_registration");
     check_snapshot_count(entries, key);
