@@ -138,6 +138,17 @@ def test_changes_are_a_source_of_writes(session):
     assert sorted(session.execute("TABLE items")) == [(n, n * 10, "old") for n in range(1, 11)]
 
 
+def test_view_of_changes_in_a_subquery_of_a_heap_delete(session):
+    session.execute(f"""
+        CREATE VIEW item_changes AS SELECT * FROM {CHANGES};
+        CREATE TABLE marks USING heap AS SELECT id FROM items""")
+    assert fetch_rows(
+        session,
+        "DELETE FROM marks WHERE EXISTS (SELECT FROM item_changes WHERE (data).id = id)"
+        " RETURNING id",
+    ) == [(11,), (2,)]
+
+
 def test_query_is_repeated_after_a_speculative_error(connection):
     query = f"""SELECT 100 / (data).amount FROM {CHANGES} JOIN items ON id = (data).id
                 WHERE note = 'new' AND CASE WHEN note = 'new' THEN 100 / (data).amount = 0 END"""
@@ -285,6 +296,20 @@ def test_removed_partition_is_an_error(session, statement, reason):
     session.execute(statement)
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match=reason):
         session.execute("EXECUTE changes")
+
+
+def test_consumer_gets_a_concurrently_attached_partition_once(connection, connect):
+    consume = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+    connection.execute(consume)
+    connect().execute("ALTER TABLE events ATTACH PARTITION staged FOR VALUES FROM (20) TO (30)")
+    # As in PostgreSQL, the transaction reads a partition that its snapshot does not list.
+    assert fetch_changes(connection, "events") == [(1, 20, 25)]
+    with pytest.raises(errors.SerializationFailure):
+        create_snapshot(connection, "next")
+    connection.execute(f"ROLLBACK; {consume}")
+    assert fetch_changes(connection, "events") == [(1, 20, 25)]
+    create_snapshot(connection, "next")
+    assert fetch_changes(connection, "events", "'next'") == []
 
 
 def test_changes_include_those_of_child_tables(session):

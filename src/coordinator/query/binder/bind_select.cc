@@ -223,9 +223,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   const Query& query = *scope.query;
   // The OFFSET 0 of a change scan's subquery is only for PostgreSQL's planner.
   const bool has_limit =
-      query.limitCount != nullptr ||
-      (query.limitOffset != nullptr &&
-       (query.rtable == NIL || !is_change_scan(*linitial_node(RangeTblEntry, query.rtable))));
+      query.limitCount != nullptr || (query.limitOffset != nullptr && !is_change_query(query));
   BoundSelect select;
   absl::flat_hash_map<Index, ColumnId> column_by_reference;
   // Columns that no clause needs are computed last, and only for the rows within the limit.

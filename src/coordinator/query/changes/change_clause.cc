@@ -111,11 +111,9 @@ bool is_change_scan(const RangeTblEntry& entry) {
                                          }) == &kChangeScanMethod;
 }
 
-bool reads_only_changes(const Query& query) {
-  if (list_length(query.rtable) != 1) return false;
-  const auto* entry = linitial_node(RangeTblEntry, query.rtable);
-  if (entry->rtekind == RTE_SUBQUERY) return reads_only_changes(*entry->subquery);
-  return call_cpp([&] { return is_change_scan(*entry); });
+bool is_change_query(const Query& query) {
+  return list_length(query.rtable) == 1 &&
+         is_change_scan(*linitial_node(RangeTblEntry, query.rtable));
 }
 
 }  // namespace mpp

@@ -37,8 +37,7 @@ ChangeRequest decode_change_clause(const List* constants);
 std::optional<ChangeRequest> find_change_request(const SampleScanState& scan);
 
 bool is_change_scan(const RangeTblEntry& entry);
-// Returns whether the only range table entry of `query` is a change scan, or a subquery for which
-// this function holds. C-style code.
-bool reads_only_changes(const Query& query);
+// Returns whether `query` is the subquery that has replaced a call of mpp.get_changes.
+bool is_change_query(const Query& query);
 
 }  // namespace mpp

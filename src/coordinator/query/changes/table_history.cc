@@ -1,7 +1,5 @@
 #include "coordinator/query/changes/table_history.h"
 
-#include <map>
-
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
@@ -18,15 +16,11 @@ namespace {
 
 // Returns the table and the descendants that it had in `snapshot`.
 absl::flat_hash_set<Oid> collect_past_members(Oid table_oid, const RetainedSnapshot& snapshot) {
-  std::multimap<Oid, Oid> children_by_parent;
-  for (const auto& [child_oid, parent_oid] : snapshot.inheritance)
-    children_by_parent.emplace(parent_oid, child_oid);
   absl::flat_hash_set<Oid> member_oids = {table_oid};
-  for (std::vector<Oid> parent_oids = {table_oid}; !parent_oids.empty();) {
-    const auto [begin, end] = children_by_parent.equal_range(parent_oids.back());
-    parent_oids.pop_back();
-    for (const auto& [parent_oid, child_oid] : std::ranges::subrange(begin, end)) {
-      if (member_oids.insert(child_oid).second) parent_oids.push_back(child_oid);
+  for (size_t known_count = 0; known_count < member_oids.size();) {
+    known_count = member_oids.size();
+    for (const auto& [child_oid, parent_oid] : snapshot.inheritance) {
+      if (member_oids.contains(parent_oid)) member_oids.insert(child_oid);
     }
   }
   return member_oids;

@@ -31,6 +31,9 @@ enum ResultColumn : AttrNumber { kChangeTypeColumn = 1, kSignColumn, kDataColumn
 struct ChangeCalls {
   Oid function_oid = InvalidOid;
   List* row_type_oids = NIL;
+  // The planner may add whole-row Vars for EvalPlanQual. That of a view has the view's row type, so
+  // no column can be added to a view.
+  bool has_row_rechecks = false;
 };
 
 FuncExpr* get_call(const RangeTblEntry& entry) {
@@ -60,6 +63,9 @@ bool collect_calls(Node* node, void* context) {
   if (node == nullptr) return false;
   if (!IsA(node, Query)) return expression_tree_walker_impl(node, collect_calls, context);
   auto& calls = *as<ChangeCalls>(context);
+  const CmdType command = as<Query>(node)->commandType;
+  calls.has_row_rechecks |=
+      (command != CMD_SELECT && command != CMD_INSERT) || as<Query>(node)->rowMarks != NIL;
   foreach_node(RangeTblEntry, entry, as<Query>(node)->rtable) {
     const List* arguments = find_change_arguments(*entry);
     if (arguments == NIL) continue;
@@ -173,24 +179,26 @@ void expand_call(Query* query, int entry_index, List* arguments) {
 }
 
 // The readers of a subquery or CTE are visited before it, because they determine its columns.
-bool expand_calls(Node* node, void* row_type_oids) {
+bool expand_calls(Node* node, void* context) {
   if (node == nullptr) return false;
-  if (!IsA(node, Query)) return expression_tree_walker_impl(node, expand_calls, row_type_oids);
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, expand_calls, context);
   check_stack_depth();
+  const auto& calls = *as<ChangeCalls>(context);
   auto* query = as<Query>(node);
   for (int index = 1; index <= list_length(query->rtable); ++index) {
     const RangeTblEntry* entry = rt_fetch(index, query->rtable);
     if (entry->rtekind == RTE_SUBQUERY) {
-      extract_subquery_fields(query, index, as<List>(row_type_oids));
+      if (calls.has_row_rechecks && entry->relid != InvalidOid) continue;
+      extract_subquery_fields(query, index, calls.row_type_oids);
     } else if (List* arguments = find_change_arguments(*entry)) {
       expand_call(query, index, arguments);
     }
   }
-  query_tree_walker_impl(query, expand_calls, row_type_oids,
+  query_tree_walker_impl(query, expand_calls, context,
                          QTW_IGNORE_JOINALIASES | QTW_IGNORE_CTE_SUBQUERIES);
   for (int position = list_length(query->cteList) - 1; position >= 0; --position) {
-    extract_cte_fields(query, position, as<List>(row_type_oids));
-    expand_calls(list_nth_node(CommonTableExpr, query->cteList, position)->ctequery, row_type_oids);
+    extract_cte_fields(query, position, calls.row_type_oids);
+    expand_calls(list_nth_node(CommonTableExpr, query->cteList, position)->ctequery, context);
   }
   return false;
 }
@@ -200,7 +208,7 @@ bool expand_calls(Node* node, void* row_type_oids) {
 Oid expand_change_calls(Query* statement) {
   ChangeCalls calls;
   collect_calls(as_node(statement), &calls);
-  if (calls.function_oid != InvalidOid) expand_calls(as_node(statement), calls.row_type_oids);
+  if (calls.function_oid != InvalidOid) expand_calls(as_node(statement), &calls);
   return calls.function_oid;
 }
 

@@ -146,11 +146,8 @@ std::optional<List*> extract_fields(const CompositeColumn& column, int column_co
 
 void extract_subquery_fields(Query* owner, int entry_index, const List* row_type_oids) {
   RangeTblEntry* entry = rt_fetch(entry_index, owner->rtable);
-  // For EvalPlanQual, the planner adds a whole-row Var, which has the row type of a view.
-  const bool has_fixed_columns =
-      entry->relid != InvalidOid && (owner->commandType != CMD_SELECT || owner->rowMarks != NIL);
   // The query of a view may have gained columns since `entry` was stored in another view.
-  if (owner->setOperations != nullptr || has_fixed_columns ||
+  if (owner->setOperations != nullptr ||
       list_length(entry->eref->colnames) !=
           count_nonjunk_tlist_entries(entry->subquery->targetList))
     return;

@@ -245,7 +245,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
 bool is_plain_scan(const Query& query) {
   return !is_aggregated(query) && !query.hasWindowFuncs && !query.hasSubLinks &&
          query.distinctClause == NIL && query.sortClause == NIL && query.limitCount == nullptr &&
-         list_length(query.rtable) == 1 && !reads_only_changes(query) &&
+         list_length(query.rtable) == 1 && !call_cpp([&] { return is_change_query(query); }) &&
          linitial_node(RangeTblEntry, query.rtable)->rtekind != RTE_CTE;
 }
 
@@ -314,8 +314,7 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
     return;
   }
   if (!is_aggregated(*query) && !query->hasWindowFuncs && query->setOperations == nullptr &&
-      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr &&
-      (query->limitOffset == nullptr || !reads_only_changes(*query))) {
+      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr) {
     if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
       try_split(query, SplitPoint::kJoin, result);
     }
