@@ -7,6 +7,7 @@ extern "C" {
 #include "executor/execExpr.h"
 #include "executor/executor.h"
 #include "mb/pg_wchar.h"
+#include "optimizer/optimizer.h"
 #include "utils/builtins.h"
 #include "utils/memutils.h"
 #include "varatt.h"
@@ -54,6 +55,7 @@ Datum translate_in_parts(FunctionCallInfo call) {
 }  // namespace
 
 ExprState* compile_interruptible_expression(Expr* expression) {
+  convert_saop_to_hashed_saop(reinterpret_cast<Node*>(expression));
   ExprState* state = ExecInitExpr(expression, nullptr);
   for (ExprEvalStep& step : std::span(state->steps, state->steps_len)) {
     if (ExecEvalStepOp(state, &step) == EEOP_FUNCEXPR_STRICT && step.d.func.fn_addr == translate) {

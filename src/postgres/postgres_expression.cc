@@ -1,8 +1,11 @@
 #include "postgres/postgres_expression.h"
 
+#include <absl/base/no_destructor.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <chrono>
+#include <list>
 #include <optional>
 
 #include "common/batch_limiter.h"
@@ -25,6 +28,13 @@ extern "C" {
 namespace mpp {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
+// An evaluator keeps the compiled form of long expressions, such as lists of constants.
+constexpr size_t kMinCachedTextBytes = size_t{16} << 10;
+constexpr size_t kMaxTotalCachedTextBytes = size_t{16} << 20;
+constexpr std::chrono::milliseconds kMaxIgnoredPreparationTime{1};
+
 bool collect_parameters(Node* node, void* parameters) {
   if (node == nullptr) return false;
   if (IsA(node, Param)) {
@@ -41,20 +51,26 @@ struct MemoryContextDeleter {
 using Converters = std::vector<std::optional<DatumConverter>>;
 
 // `evaluate_row` is C-style code, and runs in `row_memory`. All rows are evaluated if `should_stop`
-// is null; otherwise see evaluate_postgres_prefix().
+// is null. Otherwise the rows after the first run for at least `preparation_time`, because the
+// request for the remaining rows may need that time again.
 Vector evaluate_rows(uint32_t row_count, Type result_type, MemoryContext row_memory,
-                     const std::atomic<bool>* should_stop, auto evaluate_row) {
+                     const std::atomic<bool>* should_stop, Clock::duration preparation_time,
+                     auto evaluate_row) {
   const DatumConverter converter(result_type);
   VectorBuilder builder(result_type.id);
   const MemoryContextScope scope(row_memory);
   call_postgres([&] {
+    Clock::time_point earliest_stop_time;
     for (uint32_t row_index = 0; row_index < row_count; ++row_index) {
       CHECK_FOR_INTERRUPTS();
       MemoryContextReset(row_memory);
       const NullableDatum result = evaluate_row(row_index);
       converter.append_datum(builder, result.value, result.isnull);
-      if (should_stop != nullptr &&
-          (*should_stop || builder.get_byte_count() >= kMaxBatchStringBytes)) {
+      if (should_stop == nullptr) continue;
+      if (row_index == 0 && preparation_time > kMaxIgnoredPreparationTime)
+        earliest_stop_time = Clock::now() + preparation_time;
+      if ((*should_stop && Clock::now() >= earliest_stop_time) ||
+          builder.get_byte_count() >= kMaxBatchStringBytes) {
         break;
       }
     }
@@ -96,14 +112,15 @@ class CompiledCall {
     result_type_ = get_engine_type(exprType(expression), -1);
   }
 
-  Vector evaluate(const Batch& arguments, const std::atomic<bool>* should_stop = nullptr) {
+  Vector evaluate(const Batch& arguments, const std::atomic<bool>* should_stop = nullptr,
+                  Clock::duration preparation_time = {}) {
     if (set_function_ != nullptr) {
       return evaluate_set_function(
           set_function_, context_->ecxt_param_list_info, arguments,
           [&](uint32_t row_index) { bind_arguments(arguments, row_index); }, should_stop);
     }
     return evaluate_rows(arguments.row_count, result_type_, context_->ecxt_per_tuple_memory,
-                         should_stop, [&](uint32_t row_index) {
+                         should_stop, preparation_time, [&](uint32_t row_index) {
                            bind_arguments(arguments, row_index);
                            NullableDatum result;
                            result.value = ExecEvalExpr(state_, context_, &result.isnull);
@@ -129,6 +146,37 @@ class CompiledCall {
   ExprContext* context_ = nullptr;
   Converters converters_;
   Type result_type_;
+};
+
+class CompiledCallCache {
+ public:
+  // Returns null if no call with `text` is stored.
+  std::unique_ptr<CompiledCall> take_call(const std::string& text) {
+    const auto entry = std::ranges::find(entries_, text, &Entry::text);
+    if (entry == entries_.end()) return nullptr;
+    std::unique_ptr<CompiledCall> call = std::move(entry->call);
+    text_bytes_ -= text.size();
+    entries_.erase(entry);
+    return call;
+  }
+
+  void store_call(const std::string& text, std::unique_ptr<CompiledCall> call) {
+    if (text.size() < kMinCachedTextBytes || text.size() > kMaxTotalCachedTextBytes) return;
+    entries_.push_back({text, std::move(call)});
+    for (text_bytes_ += text.size(); text_bytes_ > kMaxTotalCachedTextBytes; entries_.pop_front()) {
+      text_bytes_ -= entries_.front().text.size();
+    }
+  }
+
+ private:
+  struct Entry {
+    std::string text;
+    std::unique_ptr<CompiledCall> call;
+  };
+
+  // The least recently used entry is first.
+  std::list<Entry> entries_;
+  size_t text_bytes_ = 0;
 };
 
 Vector describe_time_zones(const Vector& names) {
@@ -161,13 +209,20 @@ class LocalPostgresEvaluator final : public PostgresEvaluator {
 Vector evaluate_postgres_prefix(const std::string& text, const Batch& arguments,
                                 const std::atomic<bool>& should_stop) {
   if (text == kTimeZoneRulesCall) return describe_time_zones(arguments.columns.at(0));
-  std::optional<CompiledCall> call;
+  static absl::NoDestructor<CompiledCallCache> cache;
+  const Clock::time_point start_time = Clock::now();
+  // After an error, `call` may have a partly built hash table, and does not return to the cache.
+  std::unique_ptr<CompiledCall> call = cache->take_call(text);
   const MemoryContextScope scope(CurrentMemoryContext);
-  return call.emplace(text, arguments.columns.size()).evaluate(arguments, &should_stop);
+  if (!call) call = std::make_unique<CompiledCall>(text, arguments.columns.size());
+  Vector result = call->evaluate(arguments, &should_stop, Clock::now() - start_time);
+  cache->store_call(text, std::move(call));
+  return result;
 }
 
 Vector evaluate_routine_prefix(std::span<const Routine> routines, const Batch& arguments,
                                const std::atomic<bool>& should_stop) {
+  const Clock::time_point start_time = Clock::now();
   Converters converters(arguments.columns.size());
   for (size_t index = 0; index < converters.size(); ++index) {
     const Oid type_oid = routines.back().variable_types.at(index);
@@ -177,7 +232,7 @@ Vector evaluate_routine_prefix(std::span<const Routine> routines, const Batch& a
   std::vector<NullableDatum> values(converters.size());
   return evaluate_rows(arguments.row_count, get_engine_type(routines.back().result_type, -1),
                        call_postgres(CreateStandaloneExprContext)->ecxt_per_tuple_memory,
-                       &should_stop, [&](uint32_t row_index) {
+                       &should_stop, Clock::now() - start_time, [&](uint32_t row_index) {
                          for (size_t index = 0; index < converters.size(); ++index) {
                            if (!converters[index]) continue;
                            values[index].value = converters[index]->to_datum(

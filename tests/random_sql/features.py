@@ -17,6 +17,15 @@ FRAMES = [
 ]
 WINDOW_CALLS = ["row_number()", "rank()", "dense_rank()", "ntile(3)", "lag(id)", "lead(id, 2)"]
 WINDOW_CALLS += ["first_value(id)", "last_value(id)", "sum(id)", "count(*)", "max(id)"]
+# The two operands of an equality that is no native comparison, each computed from an integer.
+CALLED_KEYS = [
+    ("int8range(0, abs({0}) + 1) * CASE WHEN {0} IS NOT NULL THEN int8range(0, 9) END",) * 2,
+    ("nullif(ARRAY[{}::numeric], '{{NULL}}')", "nullif(ARRAY[{} * 1.00], '{{1}}')"),
+    ("date '2024-02-27' + {}::int", "timestamptz '2024-02-27' + {} * interval '12 hours'"),
+    ("timestamp '2024-02-27' + {} * interval '12 hours'", "date '2024-02-27' + {}::int"),
+    ("{}::text::name", '{}::text COLLATE "C"'),
+    ("{}::text::tsvector",) * 2,
+]
 
 
 class FeatureGenerator(HazardGenerator):
@@ -29,6 +38,7 @@ class FeatureGenerator(HazardGenerator):
                 self.draw_collated_extremum,
                 self.draw_guarded_stable_call,
                 self.draw_arbitrary_cte,
+                self.draw_join_by_called_equality,
                 self.draw_rescanned_limit,
                 self.draw_windows_over_sorted_rows,
                 self.draw_windows_with_equal_keys,
@@ -109,6 +119,26 @@ class FeatureGenerator(HazardGenerator):
             " SELECT count(*) FROM picks a JOIN picks b USING (id, pick)",
             ["int"],
         )
+
+    def draw_join_by_called_equality(self, _depth):
+        rng = self.rng
+        left, right = (
+            f"(SELECT id, nullif(id % 3, {rng.randint(0, 5)}) AS part,"
+            f" {key.format(f'nullif(id % {rng.randint(2, 7)}, {rng.randint(0, 9)})')} AS key"
+            f" FROM {rng.choice(self.tables).name} WHERE id < {rng.choice([0, 3, 6, 40])}) {alias}"
+            for key, alias in zip(rng.choice([*CALLED_KEYS, ("{}", "{}")]), "ab", strict=True)
+        )
+        if rng.random() < 0.3:
+            kind = rng.choice(["INNER", "LEFT", "RIGHT", "FULL"])
+            join = f"{left} {kind} JOIN {right} ON a.key = b.key"
+            return Query(f"SELECT a.id, b.id FROM {join}", ["int", "int"])
+        columns = rng.choice(["key", "key, part"])
+        operator = rng.choice(["IN", "NOT IN", "<> ALL"])
+        correlation = rng.choice(["", "", " WHERE a.part = b.part", " WHERE a.id > b.id"])
+        test = f"({columns}) {operator} (SELECT {columns} FROM {right}{correlation})"
+        if rng.random() < 0.5:
+            return Query(f"SELECT id FROM {left} WHERE {test}", ["int"])
+        return Query(f"SELECT id, {test} FROM {left}", ["int", "bool"])
 
     def draw_rescanned_limit(self, _depth):
         """The subquery has as many rows as its limit, whichever they are."""

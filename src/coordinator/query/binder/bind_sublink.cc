@@ -3,6 +3,7 @@
 
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/decorrelation.h"
+#include "coordinator/query/binder/join_keys.h"
 #include "coordinator/query/binder/plan_copy.h"
 
 extern "C" {
@@ -62,7 +63,43 @@ std::vector<Node*> sort_by_cost(List* conjuncts) {
   return {sorted.begin(), sorted.end()};
 }
 
+// Returns the equalities of `= ANY`, or of the negation of `<> ALL`, and NIL for other tests.
+List* list_tested_equalities(const SubLink& sublink) {
+  if (sublink.testexpr == nullptr) return NIL;
+  List* conjuncts = call_postgres([&] {
+    Node* test = sublink.testexpr;
+    return make_ands_implicit(
+        as<Expr>(sublink.subLinkType == ALL_SUBLINK ? negate_clause(test) : test));
+  });
+  foreach_ptr(Node, conjunct, conjuncts) {
+    if (!is_joinable_equality(conjunct)) return NIL;
+  }
+  return conjuncts;
+}
+
 }  // namespace
+
+Expression Binder::bind_condition(Node* condition, Scope& scope) {
+  if (is_andclause(condition)) {
+    std::vector<Expression> conjuncts;
+    foreach_ptr(Node, conjunct, as<BoolExpr>(condition)->args) {
+      conjuncts.push_back(bind_condition(conjunct, scope));
+    }
+    return make_and(std::move(conjuncts));
+  }
+  Expression test = bind_expression(condition, scope);
+  if (test.kind == ExpressionKind::kCompare || !is_joinable_equality(condition) ||
+      !may_compare_join_inputs(*as<OpExpr>(condition), *scope.query)) {
+    return test;
+  }
+  std::vector<Expression> keys = bind_expressions(make_join_keys(*as<OpExpr>(condition)), scope);
+  if (keys.empty()) {
+    if (is_analyzing()) throw UnsupportedQuery("a join by a type that has no hash function");
+    return test;
+  }
+  return make_and({make_comparison(Comparison::kEqual, std::move(keys[0]), std::move(keys[1])),
+                   std::move(test)});
+}
 
 BoundSelect Binder::bind_subquery_rows(SubLink* sublink, Scope& scope) {
   auto* query = as<Query>(sublink->subselect);
@@ -74,9 +111,9 @@ BoundSelect Binder::bind_subquery_rows(SubLink* sublink, Scope& scope) {
   return subquery;
 }
 
-Expression Binder::bind_sublink_test(SubLink* sublink, const BoundSelect& subquery, Scope& scope) {
+Expression Binder::bind_sublink_test(Node* condition, const BoundSelect& subquery, Scope& scope) {
   std::vector<ColumnId> enclosing_columns = std::exchange(scope.sublink_columns, subquery.columns);
-  Expression test = bind_expression(sublink->testexpr, scope);
+  Expression test = bind_condition(condition, scope);
   scope.sublink_columns = std::move(enclosing_columns);
   if (is_volatile(test)) throw UnsupportedQuery("a volatile operand of a subquery comparison");
   return test;
@@ -106,21 +143,53 @@ Expression Binder::bind_sublink(SubLink* sublink, Scope& scope) {
                               std::move(guard));
 }
 
+Expression Binder::add_mark_join(PlanNode inner, JoinOperator join, Scope& scope) {
+  join.kind = JoinKind::kMark;
+  const ColumnId mark = join.mark_column = plan_.add_column(kBoolType);
+  join_dependent_plan(plan_, scope.node, std::move(inner), std::move(join));
+  return make_column(plan_, mark);
+}
+
+// Equalities are NULL only for a NULL operand, so two rows without one need no comparison.
+std::vector<std::vector<Expression>> Binder::list_unknown_conditions(const Expression& test,
+                                                                     List* equalities,
+                                                                     const BoundSelect& subquery,
+                                                                     Scope& scope) {
+  if (equalities == NIL) return {{make_is_null(test)}};
+  const auto test_has_null = [&](int operand_index) {
+    Expr* has_null = call_postgres([&] {
+      List* tests = NIL;
+      foreach_node(OpExpr, equality, equalities) {
+        tests = lappend(tests,
+                        make_null_test(as_node(list_nth(equality->args, operand_index)), IS_NULL));
+      }
+      return list_length(tests) == 1 ? as<Expr>(linitial(tests)) : make_orclause(tests);
+    });
+    return bind_sublink_test(as_node(has_null), subquery, scope);
+  };
+  const Expression has_left_null = test_has_null(0);
+  const Expression has_right_null = test_has_null(1);
+  if (list_length(equalities) == 1) return {{has_right_null}, {has_left_null}};
+  // As a hash key, this pairs the rows of which exactly one has a NULL.
+  const Expression has_one_null =
+      make_comparison(Comparison::kEqual, has_left_null, make_not(has_right_null));
+  return {{has_right_null, make_is_null(test)}, {has_one_null, make_is_null(test)}};
+}
+
 // x ALL (subquery) is the negation of (NOT x) ANY (subquery).
 Expression Binder::bind_quantified_sublink(SubLink* sublink, Scope& scope) {
   const bool is_all = sublink->subLinkType == ALL_SUBLINK;
   BoundSelect subquery = bind_subquery_rows(sublink, scope);
-  Expression test = bind_sublink_test(sublink, subquery, scope);
-  const auto add_mark = [&](PlanNode inner, JoinOperator join) {
-    join.kind = JoinKind::kMark;
-    const ColumnId mark = join.mark_column = plan_.add_column(kBoolType);
-    join_dependent_plan(plan_, scope.node, std::move(inner), std::move(join));
-    return make_column(plan_, mark);
-  };
+  List* equalities = list_tested_equalities(*sublink);
+  const bool needs_negation = is_all && equalities == NIL;
+  Node* condition = equalities == NIL
+                        ? sublink->testexpr
+                        : as_node(call_postgres([&] { return make_ands_explicit(equalities); }));
+  Expression test = bind_sublink_test(condition, subquery, scope);
 
   Expression result;
   if (test.kind == ExpressionKind::kCompare &&
-      test.comparison == (is_all ? Comparison::kNotEqual : Comparison::kEqual) &&
+      test.comparison == (needs_negation ? Comparison::kNotEqual : Comparison::kEqual) &&
       !reads_any(test.arguments[0], {subquery.columns.begin(), subquery.columns.end()}) &&
       reads_only(test.arguments[1], {subquery.columns.begin(), subquery.columns.end()})) {
     std::vector<NamedExpression> projection;
@@ -132,15 +201,28 @@ Expression Binder::bind_quantified_sublink(SubLink* sublink, Scope& scope) {
     const ColumnId left = define_local_column(scope, std::move(operand), projection);
     scope.node = add_projection(std::move(scope.node), std::move(projection));
     const ColumnId right = project_expression(plan_, subquery.node, std::move(test.arguments[1]));
-    result = add_mark(std::move(subquery.node), {.in_columns = {{left, right}}});
+    result = add_mark_join(std::move(subquery.node), {.in_columns = {{left, right}}}, scope);
   } else {
-    if (is_all) test = make_not(std::move(test));
-    ColumnMap copied_columns;
-    PlanNode copy = copy_rows(plan_, subquery.node, copied_columns);
-    Expression unknown_test = make_is_null(test);
-    rename_columns(unknown_test, copied_columns);
-    Expression is_true = add_mark(std::move(subquery.node), {.conditions = {std::move(test)}});
-    Expression is_unknown = add_mark(std::move(copy), {.conditions = {std::move(unknown_test)}});
+    if (needs_negation) test = make_not(std::move(test));
+    Expression is_unknown = make_boolean(false);
+    for (std::vector<Expression>& conditions :
+         list_unknown_conditions(test, equalities, subquery, scope)) {
+      ColumnMap copied_columns;
+      PlanNode copy = copy_rows(plan_, subquery.node, copied_columns);
+      Expression guard = make_boolean(true);
+      if (!reads_any(conditions[0], {subquery.columns.begin(), subquery.columns.end()})) {
+        guard = std::move(conditions[0]);
+        conditions.erase(conditions.begin());
+      }
+      for (Expression& conjunct : conditions) rename_columns(conjunct, copied_columns);
+      Expression mark =
+          add_mark_join(std::move(copy), {.conditions = std::move(conditions)}, scope);
+      is_unknown =
+          make_operation(ExpressionKind::kOr, kBoolType,
+                         {std::move(is_unknown), make_and({std::move(mark), std::move(guard)})});
+    }
+    Expression is_true =
+        add_mark_join(std::move(subquery.node), {.conditions = {std::move(test)}}, scope);
     result =
         make_conditional(std::move(is_true), make_boolean(true),
                          make_conditional(make_not(std::move(is_unknown)), make_boolean(false)));
@@ -157,9 +239,10 @@ bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
   }
   const bool is_all = sublink->subLinkType == ALL_SUBLINK;
   const bool is_anti = is_negated != is_all;
+  // NOT IN becomes a mark join, which can use a hash table. As an anti join, its condition would
+  // have to include the NULL cases, and would not be an equality.
+  if (is_anti && list_tested_equalities(*sublink) != NIL) return false;
   if (is_anti && sublink->testexpr != nullptr && IsA(sublink->testexpr, OpExpr)) {
-    // NOT IN becomes a mark join, which can use a hash table. As an anti join, its condition would
-    // have to include the NULL cases, and would not be an equality.
     const char* name =
         call_postgres([&] { return get_opname(as<OpExpr>(sublink->testexpr)->opno); });
     if (std::string_view(name) == (is_all ? "<>" : "=")) return false;
@@ -167,7 +250,7 @@ bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
   BoundSelect subquery = bind_subquery_rows(sublink, scope);
   JoinOperator join{.kind = is_anti ? JoinKind::kAnti : JoinKind::kSemi};
   if (sublink->testexpr != nullptr) {
-    Expression test = bind_sublink_test(sublink, subquery, scope);
+    Expression test = bind_sublink_test(sublink->testexpr, subquery, scope);
     if (is_all) test = make_not(std::move(test));
     join.conditions.push_back(is_anti ? make_is_not_false(std::move(test)) : std::move(test));
   }
@@ -182,7 +265,7 @@ void Binder::bind_filter(List* conjuncts, Scope& scope) {
     if (scope.query->hasSubLinks && has_sublink(conjunct)) {
       subquery_conjuncts.push_back(conjunct);
     } else {
-      filters.push_back(bind_expression(conjunct, scope));
+      filters.push_back(bind_condition(conjunct, scope));
     }
   }
   scope.node = add_filter(std::move(scope.node), std::move(filters));

@@ -127,7 +127,17 @@ class Binder {
   Expression bind_sublink(SubLink* sublink, Scope& scope);
   Expression bind_quantified_sublink(SubLink* sublink, Scope& scope);
   BoundSelect bind_subquery_rows(SubLink* sublink, Scope& scope);
-  Expression bind_sublink_test(SubLink* sublink, const BoundSelect& subquery, Scope& scope);
+  Expression bind_sublink_test(Node* condition, const BoundSelect& subquery, Scope& scope);
+  // Joins scope.node with `inner`, and returns the mark column.
+  Expression add_mark_join(PlanNode inner, JoinOperator join, Scope& scope);
+  // Returns alternative join conditions for the pairs of rows whose `test` is NULL. `test` is the
+  // conjunction of `equalities`, unless that is NIL.
+  std::vector<std::vector<Expression>> list_unknown_conditions(const Expression& test,
+                                                               List* equalities,
+                                                               const BoundSelect& subquery,
+                                                               Scope& scope);
+  // As bind_expression(), but gives the equalities among the conjuncts keys for a hash join.
+  Expression bind_condition(Node* condition, Scope& scope);
   bool bind_as_semi_join(Node* conjunct, Scope& scope);
   // Removes the rows of scope.node for which one of `conjuncts` is not true.
   void bind_filter(List* conjuncts, Scope& scope);
