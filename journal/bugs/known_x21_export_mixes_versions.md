@@ -14,7 +14,7 @@
 - **Rejected:** A marker file beside an unfinished export protects only our own import of plain files,
   and outlives files that the user replaces. Moving the previous file back after a publication mixes
   it with the new file of a node that has crashed.
-- **Open, for programs:** No fix is possible while a command is an arbitrary shell command. The server controls
+- **Programs:** No atomic replacement is possible while a command is an arbitrary shell command. The server controls
   only its start, its input, the end of that input and its death, and learns only its exit status.
   1. A program such as `cat > f.tmp; mv f.tmp f` publishes once it sees the end of its input. The server can
      neither undo that nor know of it, because it does not know where the program stores its output.
@@ -27,5 +27,9 @@
   Ending the inputs one by one would only reduce the number of published parts. Running a program twice, first as a
   trial, publishes twice. A second signal, or a command to undo, would need the programs' cooperation. What can be
   kept is kept: no program sees the end of its input before all nodes have written all rows, and the statement fails.
-- **Test:** `tests/load/test_export_publication.py`. For programs, the expected failure
-  `test_known_x21_export_mixes_versions` in `tests/load/test_export_faults.py`.
+- **Fix, for programs:** They never share a name with another export. The command has `{export_id}`, or it names
+  absolute paths that exist on no node; a new first step lets all nodes check that before any program starts, which costs
+  one round trip. A path that the program then does not create is not local, and fails the statement.
+- **Rejected:** Requiring `{export_id}` always would also refuse exports to new names, which the manual recommended.
+- **Limit:** A command that copies its new file to a fixed name, without `{node_index}`, still defeats both rules.
+- **Test:** `tests/load/test_export_publication.py` and `tests/load/test_export_faults.py`.

@@ -61,6 +61,10 @@ struct CopySource {
   uint32_t source_count = 0;
   // The path that a further node would have, or empty.
   std::string surplus_path;
+  // For an import: only the file's stamp can show that no further input exists.
+  bool requires_stamp = false;
+  // For an export to a program: none of these may exist before it runs, and one must afterwards.
+  std::vector<std::string> output_paths;
 };
 
 // Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.

@@ -69,18 +69,7 @@ def test_export_after_shrink(start_cluster):
             assert cluster.execute(TOTALS) == [(ROW_COUNT,) * 3]
 
 
-@pytest.mark.parametrize(
-    "suffix",
-    [
-        "-of-{node_count}",
-        pytest.param(
-            "",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="nothing records the file count"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("suffix", ["-of-{node_count}", ""])
 def test_export_without_stamps_after_shrink(start_cluster, suffix):
     cluster = start_cluster(2)
     files = f"'facts.{{node_index}}{suffix}' (ON_NODES)"
@@ -91,6 +80,29 @@ def test_export_without_stamps_after_shrink(start_cluster, suffix):
     cluster.resize(1)
     with pytest.raises((psycopg.errors.UndefinedFile, psycopg.errors.ObjectNotInPrerequisiteState)):
         cluster.execute(f"COPY facts FROM {files}")
+
+
+def test_import_needs_input_count_only_after_a_shrink(start_cluster):
+    cluster = start_cluster(2, max_node_count=3)
+    cluster.execute("CREATE TABLE facts (id int)")
+    program = "COPY facts FROM PROGRAM 'echo {node_index}' (ON_NODES%s)"
+    files = "COPY facts FROM 'input.{node_index}' (ON_NODES%s)"
+    for index, node in enumerate(cluster.data_nodes):
+        (node.data_directory / f"input.{index}").write_text(f"{index}\n")
+    cluster.execute(files % "")
+    cluster.resize(3)
+    cluster.execute(program % "")
+    cluster.resize(2)
+    cluster.stop()
+    cluster.start()
+    for statement in (program, files):
+        assert_refused(cluster, statement % "", "needs the option INPUT_COUNT")
+        assert_refused(cluster, statement % ", INPUT_COUNT 3", "is 3, but there are 2 data nodes")
+        cluster.execute(statement % ", INPUT_COUNT 2")
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="INPUT_COUNT requires"):
+        cluster.execute("COPY facts FROM PROGRAM 'echo 1' (INPUT_COUNT 1)")
+    row_counts = cluster.execute("SELECT id, count(*) FROM facts GROUP BY 1 ORDER BY 1")
+    assert row_counts == [(0, 4), (1, 4), (2, 1)]
 
 
 def test_export_beside_drained_node(tmp_path):

@@ -192,6 +192,8 @@ def test_export_has_each_row_once(start_cluster, directory):
             f"'{directory}/{{node_index}}'",
             f"PROGRAM 'cat >{directory}/{{node_index}}'",
         ):
+            for path in directory.iterdir():
+                path.unlink()
             assert connection.execute(f"COPY {source} TO {target} (ON_NODES)").rowcount == row_count
             files = read_node_files(directory)
             assert len(files) == 3
@@ -207,13 +209,14 @@ def test_failed_export_publishes_nothing(connection, directory):
     old_files = read_node_files(directory)
     # The shell marks an input that has ended.
     program = f"PROGRAM 'cat >/dev/null; touch {directory}/{{node_index}}.done'"
+    failing_program = "PROGRAM 'cat >/dev/null; exit {node_index} # {export_id}'"
     # An error of this query would be repeated by PostgreSQL's executor.
     join = "SELECT 1 / a.id FROM t a JOIN t b ON a.id = b.id + 1"
     for statement, sqlstate in (
         (f"COPY (SELECT 1 / (id - 4000) FROM t) TO {file} (ON_NODES)", "22012"),
         (f"COPY (SELECT 1 / (id - 4000) FROM t) TO {program} (ON_NODES)", "22012"),
         (f"COPY t TO '{directory}/missing/{{node_index}}' (ON_NODES)", "58P01"),
-        (f"COPY ({join}) TO PROGRAM 'cat >/dev/null; exit {{node_index}}' (ON_NODES)", "38000"),
+        (f"COPY ({join}) TO {failing_program} (ON_NODES)", "38000"),
         (f"COPY t TO '{directory}/same' (ON_NODES)", "22023"),
         ("COPY t TO STDOUT (ON_NODES)", "0A000"),
         (f"COPY t TO {file} (ON_NODES, FORMAT binary)", "0A000"),

@@ -1,9 +1,12 @@
 #include "coordinator/load/copy_output.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/chrono.h>
 
+#include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/load/export_publication.h"
 #include "coordinator/load/line_plan.h"
+#include "coordinator/load/source_nodes.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/scan_plan.h"
 
@@ -13,6 +16,7 @@ extern "C" {
 #include "libpq/libpq.h"
 #include "libpq/protocol.h"
 #include "pgstat.h"
+#include "utils/builtins.h"
 }
 
 namespace mpp {
@@ -22,6 +26,14 @@ Oid copied_table_oid = InvalidOid;
 // Receives the header of the innermost COPY with ON_NODES, until its query runs. It is global
 // because PostgreSQL's callback has no argument.
 std::string* current_header;
+// Of the session's last successful export, or empty.
+std::string last_export_id;
+
+// The ids sort by their time in UTC.
+std::string generate_export_id() {
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  return fmt::format("{:%Y%m%dT%H%M%S}Z-{:016x}", now, generate_random_id());
+}
 
 CopyToReceiver& get_receiver(const QueryDesc& query) {
   return *reinterpret_cast<CopyToReceiver*>(query.dest);
@@ -161,8 +173,12 @@ void redirect_copied_rows(QueryDesc* query) {
 
 void set_copied_table(Oid table_oid) { copied_table_oid = table_oid; }
 
-uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
-                         const std::vector<CopySource>& targets) {
+uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement) {
+  std::string export_id = generate_export_id();
+  const std::vector<CopySource> targets =
+      assign_export_targets(statement.filename, statement.is_program, export_id);
+  // Two exports must not both find that their programs' outputs do not exist yet.
+  if (statement.is_program) lock_source_files(targets, ExclusiveLock);
   const Oid table_oid = copied_table_oid;
   CopyToState state = call_postgres([&] {
     RawStmt* query = makeNode(RawStmt);
@@ -184,7 +200,18 @@ uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
   const uint64_t row_count = call_postgres([&] { return DoCopyTo(state); });
   if (!is_published) refuse_coordinator_rows();
   call_postgres([&] { EndCopyTo(state); });
+  if (statement.is_program) unlock_source_files(targets, ExclusiveLock);
+  last_export_id = std::move(export_id);
   return row_count;
 }
 
 }  // namespace mpp
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(mpp_get_last_export_id);
+Datum mpp_get_last_export_id(PG_FUNCTION_ARGS) {
+  if (mpp::last_export_id.empty()) PG_RETURN_NULL();
+  PG_RETURN_TEXT_P(cstring_to_text(mpp::last_export_id.c_str()));
+}
+}

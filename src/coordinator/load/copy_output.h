@@ -3,10 +3,7 @@
 // Lets the data nodes format the rows of COPY TO. PostgreSQL's DoCopyTo() always runs, and writes
 // the header; the scan of its query returns no rows.
 
-#include <vector>
-
 #include "coordinator/load/copy_to_state.h"
-#include "execution/copy_format.h"
 
 namespace mpp {
 
@@ -18,7 +15,6 @@ void set_copied_table(Oid table_oid);
 
 // Runs COPY TO with ON_NODES, and returns the row count. `statement` has a query. Throws Error or
 // PostgresError.
-uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
-                         const std::vector<CopySource>& targets);
+uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement);
 
 }  // namespace mpp

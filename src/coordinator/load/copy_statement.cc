@@ -41,6 +41,7 @@ namespace mpp {
 namespace {
 
 constexpr std::string_view kNodesOptionName = "on_nodes";
+constexpr std::string_view kInputCountOptionName = "input_count";
 
 int chunk_bytes;
 
@@ -163,15 +164,28 @@ class CopyFeeder {
   size_t offset_ = 0;
 };
 
+// The options of COPY that PostgreSQL does not know.
+struct NodeOptions {
+  bool is_on_nodes = false;
+  std::optional<int> input_count;
+};
+
 // C-style code, as are the functions below. Returns the other options.
-List* extract_nodes_option(List* options, bool& is_on_nodes) {
+List* extract_node_options(const CopyStmt& statement, NodeOptions& node_options) {
   List* other_options = NIL;
-  foreach_node(DefElem, option, options) {
+  foreach_node(DefElem, option, statement.options) {
     if (option->defname == kNodesOptionName) {
-      is_on_nodes = defGetBoolean(option);
+      node_options.is_on_nodes = defGetBoolean(option);
+    } else if (option->defname == kInputCountOptionName) {
+      if (node_options.input_count) errorConflictingDefElem(option, nullptr);
+      node_options.input_count = defGetInt32(option);
     } else {
       other_options = lappend(other_options, option);
     }
+  }
+  if (node_options.input_count && !(node_options.is_on_nodes && statement.is_from)) {
+    ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+            errmsg("INPUT_COUNT requires COPY FROM with ON_NODES"));
   }
   return other_options;
 }
@@ -233,7 +247,7 @@ void check_column_privileges(ParseState* parse_state, RTEPermissionInfo* permiss
 }
 
 // Returns the row count, or nullopt to leave the statement to PostgreSQL.
-std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_nodes,
+std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptions& node_options,
                                       ParseState* parse_state) {
   if (RecoveryInProgress() || !has_source_privilege(statement)) return std::nullopt;
   Relation relation = table_openrv(statement.relation, RowExclusiveLock);
@@ -247,6 +261,7 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
   }
   if (!relation->rd_islocaltemp) PreventCommandIfReadOnly("COPY FROM");
   PreventCommandIfParallelMode("COPY FROM");
+  const bool reads_on_nodes = node_options.is_on_nodes;
   if (reads_on_nodes) require_file_or_program(statement);
   CopyFromState state = BeginCopyFrom(
       parse_state, relation, filter, reads_on_nodes ? nullptr : statement.filename,
@@ -254,7 +269,9 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
       statement.attlist, statement.options);
   const uint64_t row_count = call_cpp([&] {
     std::vector<CopySource> sources;
-    if (reads_on_nodes) sources = assign_sources(statement.filename, statement.is_program);
+    if (reads_on_nodes)
+      sources =
+          assign_import_sources(statement.filename, statement.is_program, node_options.input_count);
     lock_source_files(sources, ShareLock);
     const uint64_t copied_row_count = CopyFeeder(state, sources).run_copy();
     unlock_source_files(sources, ShareLock);
@@ -325,10 +342,7 @@ std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
   set_copied_table(table_oid);
   if (!writes_on_nodes) return std::nullopt;
   require_file_or_program(statement);
-  return call_cpp([&] {
-    return export_on_nodes(parse_state, statement,
-                           assign_sources(statement.filename, statement.is_program));
-  });
+  return call_cpp([&] { return export_on_nodes(parse_state, statement); });
 }
 
 }  // namespace
@@ -337,21 +351,21 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
   if (IsA(call.plan->utilityStmt, CopyStmt)) {
     call.plan = static_cast<PlannedStmt*>(copyObjectImpl(call.plan));
     CopyStmt& statement = *castNode(CopyStmt, call.plan->utilityStmt);
-    bool is_on_nodes = false;
+    NodeOptions node_options;
     List* const all_options = statement.options;
-    statement.options = extract_nodes_option(all_options, is_on_nodes);
+    statement.options = extract_node_options(statement, node_options);
     ParseState* parse_state = make_parsestate(nullptr);
     parse_state->p_sourcetext = call.query_text;
-    if (const auto row_count = statement.is_from
-                                   ? try_copy_from(statement, is_on_nodes, parse_state)
-                                   : try_copy_to(statement, is_on_nodes, parse_state)) {
+    if (const auto row_count =
+            statement.is_from ? try_copy_from(statement, node_options, parse_state)
+                              : try_copy_to(statement, node_options.is_on_nodes, parse_state)) {
       if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, *row_count);
       CommandCounterIncrement();
       return;
     }
     // PostgreSQL is about to raise an error, and must in no case open the file in place of the
     // nodes.
-    if (is_on_nodes) statement.options = all_options;
+    if (node_options.is_on_nodes) statement.options = all_options;
   }
   next_stage(call);
 }

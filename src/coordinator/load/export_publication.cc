@@ -30,6 +30,9 @@ class ExportPublication {
             {query.get_query_id(), get_commit_stream_id(export_id)}, nodes_, [] {})) {}
 
   ExportReport publish_targets() {
+    // No program starts before all nodes have reported kCheck.
+    receive_reports();
+    run_step(ExportStep::kOpen);
     ExportReport totals = receive_reports();
     if (totals.has_regular_file) {
       replace_files();

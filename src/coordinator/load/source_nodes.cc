@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/load/program_outputs.h"
+#include "execution/load/external_stream.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -17,6 +20,9 @@ extern "C" {
 
 namespace mpp {
 namespace {
+
+constexpr std::string_view kNodeCountPlaceholder = "{node_count}";
+constexpr std::string_view kExportIdPlaceholder = "{export_id}";
 
 void check_source_node(NodeIndex node_index) {
   try {
@@ -35,16 +41,24 @@ constexpr uint16 kSourceFilesSubobject = 2;
 
 void change_source_lock(std::span<const CopySource> sources, LOCKMODE mode,
                         void (*change_lock)(Oid, Oid, uint16, LOCKMODE)) {
-  if (sources.empty() || sources[0].is_program) return;
-  const Oid key = hash_value(std::filesystem::path(sources[0].text).lexically_normal());
-  call_postgres([&] { change_lock(ExtensionRelationId, key, kSourceFilesSubobject, mode); });
+  if (sources.empty()) return;
+  const CopySource& source = sources[0];
+  // The order of the keys prevents deadlocks.
+  std::set<Oid> keys;
+  for (const std::string& path : source.is_program ? source.output_paths : std::vector{source.text})
+    keys.insert(hash_value(std::filesystem::path(path).lexically_normal()));
+  for (const Oid key : keys)
+    call_postgres([&] { change_lock(ExtensionRelationId, key, kSourceFilesSubobject, mode); });
 }
 
-}  // namespace
+std::string replace_node_placeholders(std::string_view text, size_t node_index, size_t node_count) {
+  return absl::StrReplaceAll(text, {{kNodeIndexPlaceholder, std::to_string(node_index)},
+                                    {kNodeCountPlaceholder, std::to_string(node_count)}});
+}
 
 std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
   // On a shared file system, one file would be loaded once for each node.
-  if (text.find("{node_index}") == text.npos) {
+  if (text.find(kNodeIndexPlaceholder) == text.npos) {
     throw Error(sqlstate::kInvalidParameterValue,
                 "COPY with ON_NODES needs {node_index} in its file name or command", "",
                 "Every data node has its own file or program, named by its index.");
@@ -54,8 +68,7 @@ std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   const auto substitute = std::ranges::find(nodes, false, &ClusterNode::is_drained);
   const auto format_text = [&](size_t index) {
-    return absl::StrReplaceAll(text, {{"{node_index}", std::to_string(index)},
-                                      {"{node_count}", std::to_string(nodes.size())}});
+    return replace_node_placeholders(text, index, nodes.size());
   };
   const uint64_t statement_id = generate_random_id();
   std::vector<CopySource> sources;
@@ -69,6 +82,45 @@ std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
                        is_program ? "" : format_text(nodes.size())});
   }
   return sources;
+}
+
+}  // namespace
+
+std::vector<CopySource> assign_import_sources(std::string_view text, bool is_program,
+                                              std::optional<int> input_count) {
+  std::vector<CopySource> sources = assign_sources(text, is_program);
+  if (input_count && *input_count != std::ssize(sources)) {
+    throw Error(
+        sqlstate::kObjectNotInPrerequisiteState,
+        fmt::format("INPUT_COUNT is {}, but there are {} data nodes", *input_count, sources.size()),
+        "COPY with ON_NODES reads one input for each node.", "Load each input without ON_NODES.");
+  }
+  if (input_count || text.find(kNodeCountPlaceholder) != text.npos || !may_cluster_have_shrunk())
+    return sources;
+  if (is_program) throw make_input_count_error("a program", sources.size());
+  for (CopySource& source : sources) source.requires_stamp = true;
+  return sources;
+}
+
+std::vector<CopySource> assign_export_targets(std::string_view text, bool is_program,
+                                              std::string_view export_id) {
+  std::vector<CopySource> targets =
+      assign_sources(absl::StrReplaceAll(text, {{kExportIdPlaceholder, export_id}}), is_program);
+  // The output of a single program is from one snapshot.
+  if (!is_program || targets.size() == 1 || text.find(kExportIdPlaceholder) != text.npos)
+    return targets;
+  const std::vector<std::string> paths = list_program_output_paths(text);
+  if (paths.empty()) {
+    throw Error(sqlstate::kInvalidParameterValue,
+                "COPY TO PROGRAM with ON_NODES needs {export_id} in the name of its output",
+                "If one program failed, the outputs could mix the rows of two exports.",
+                "mpp.get_last_export_id() returns the value after the export.");
+  }
+  for (size_t index = 0; index < targets.size(); ++index) {
+    for (const std::string& path : paths)
+      targets[index].output_paths.push_back(replace_node_placeholders(path, index, targets.size()));
+  }
+  return targets;
 }
 
 std::vector<NodeIndex> list_source_nodes(std::span<const CopySource> sources) {

@@ -2,6 +2,7 @@
 
 // Assigns the files or programs of a COPY with ON_NODES to the data nodes.
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -15,16 +16,22 @@ extern "C" {
 
 namespace mpp {
 
-// Returns one source for each node of the current layout, with the placeholders in `text` replaced.
-// Throws Error if a node that is not drained is down.
-std::vector<CopySource> assign_sources(std::string_view text, bool is_program);
+// These return one source for each node of the current layout, with the placeholders in `text`
+// replaced. They throw Error if a node that is not drained is down.
+//
+// Also throws if the import could omit an input. `input_count` is the option INPUT_COUNT.
+std::vector<CopySource> assign_import_sources(std::string_view text, bool is_program,
+                                              std::optional<int> input_count);
+// Also throws if a program could replace the output of another export unnoticed.
+std::vector<CopySource> assign_export_targets(std::string_view text, bool is_program,
+                                              std::string_view export_id);
 
 // Returns the nodes that open `sources`, in ascending order.
 std::vector<NodeIndex> list_source_nodes(std::span<const CopySource> sources);
 
 // An import holds ShareLock on the name of its files, and an export ExclusiveLock while it replaces
-// them. Otherwise each node could see another order of the two statements. Does nothing for a
-// program. After an error, the abort releases the lock.
+// them. Otherwise each node could see another order of the two statements. An export to programs
+// locks their output_paths while they run. After an error, the abort releases the locks.
 void lock_source_files(std::span<const CopySource> sources, LOCKMODE mode);
 void unlock_source_files(std::span<const CopySource> sources, LOCKMODE mode);
 

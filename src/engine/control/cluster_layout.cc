@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/serialization.h"
+#include "engine/control/shard_allocation.h"
 
 namespace mpp {
 namespace {
@@ -33,9 +34,21 @@ uint64_t hash_node_list(std::vector<ClusterNode> nodes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
+bool may_have_had_more_nodes(const ClusterLayout& layout) {
+  std::vector<uint64_t> hashes = layout.replaced_node_list_hashes;
+  // Releases up to 0.2.1 discarded the hashes after an edit, but shards are never merged.
+  if (hashes.empty()) return layout.map.shards.size() > kShardsPerNode * layout.nodes.size();
+  // A resize adds and removes nodes only at the end.
+  for (std::vector<ClusterNode> nodes = layout.nodes; !nodes.empty() && !hashes.empty();
+       nodes.pop_back())
+    std::erase(hashes, hash_node_list(nodes));
+  return !hashes.empty();
+}
+
 void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout) {
   if (layout.nodes.empty()) layout.nodes = nodes;
   if (std::ranges::count(layout.replaced_node_list_hashes, hash_node_list(nodes)) > 0) return;
+  const bool may_have_shrunk = may_have_had_more_nodes(layout);
   const uint64_t old_hash = hash_node_list(layout.nodes);
   for (size_t index = 0; index < std::min(nodes.size(), layout.nodes.size()); ++index) {
     const bool is_drained = layout.nodes[index].is_drained;
@@ -43,7 +56,10 @@ void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout
     layout.nodes[index].is_drained = is_drained;
   }
   // The configuration has been edited since those lists, so one of them can only recur on purpose.
-  if (hash_node_list(layout.nodes) != old_hash) layout.replaced_node_list_hashes.clear();
+  if (hash_node_list(layout.nodes) == old_hash) return;
+  layout.replaced_node_list_hashes.clear();
+  // No configuration has the empty list, whose hash preserves may_have_had_more_nodes().
+  if (may_have_shrunk) layout.replaced_node_list_hashes.push_back(hash_node_list({}));
 }
 
 void apply_edited_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout) {

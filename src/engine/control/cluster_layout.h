@@ -53,6 +53,10 @@ ClusterLayout decode_layout(uint32_t format_version, std::string_view bytes);
 // Depends on the names, addresses and zones. Part of the on-disk format.
 uint64_t hash_node_list(std::vector<ClusterNode> nodes);
 
+// Returns false if the layout shows that the cluster has never had more nodes. It cannot show that
+// after a change of names, addresses or zones.
+bool may_have_had_more_nodes(const ClusterLayout& layout);
+
 // Applies a coordinator's configuration to the stored node list. The configuration changes names,
 // addresses and zones, as after a restore. Only a resize adds, drains or removes nodes.
 void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout);

@@ -31,5 +31,15 @@ TEST(ClusterLayoutTest, EditedNodeListOutdatesAllEarlierOnes) {
   EXPECT_EQ(layout.nodes[0].host, "second");
 }
 
+TEST(ClusterLayoutTest, ShrinkIsRememberedAfterAnEdit) {
+  ClusterLayout layout{.nodes = make_nodes(3, "first"),
+                       .replaced_node_list_hashes = {hash_node_list(make_nodes(2, "first"))}};
+  EXPECT_FALSE(may_have_had_more_nodes(layout));
+  layout.replaced_node_list_hashes.push_back(hash_node_list(make_nodes(4, "first")));
+  EXPECT_TRUE(may_have_had_more_nodes(layout));
+  apply_configured_nodes(make_nodes(3, "second"), layout);
+  EXPECT_TRUE(may_have_had_more_nodes(layout));
+}
+
 }  // namespace
 }  // namespace mpp

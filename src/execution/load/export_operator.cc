@@ -12,7 +12,8 @@ namespace {
 class Export final : public PhysicalOperator {
  public:
   Export(const SliceContext& slice, const PlanNode& node, const ExportOperator& operation)
-      : counters_(slice.get_counters(node)),
+      : header_(operation.header),
+        counters_(slice.get_counters(node)),
         input_(slice, node.children[0]),
         reports_(open_report_stream(slice, node)),
         commit_stream_(slice.query.environment.streams->open_receiver(
@@ -20,21 +21,19 @@ class Export final : public PhysicalOperator {
             {get_session_address(slice)}, slice.wake)) {
     for (const NodeIndex index :
          list_sources_of_node(operation.targets, slice.query.environment.node_index)) {
-      outputs_.emplace_back(operation.targets[index], slice.wake).queue_bytes(operation.header);
-      byte_count_ += operation.header.size();
+      outputs_.emplace_back(operation.targets[index], slice.wake);
     }
     input_.open({node.children[0].output_columns});
   }
 
   std::optional<Pipeline> get_next_pipeline() override {
     if (is_input_finished_) return std::nullopt;
+    if (step_ == ExportStep::kInitial)
+      return make_step_pipeline(ExportStep::kCheck, &Export::try_open);
     std::optional<Pipeline> pipeline = input_.get_next_pipeline();
     if (!pipeline) {
       is_input_finished_ = true;
-      const auto read_batch = [this](Batch& /*batch*/) {
-        return try_publish() ? ReadResult::kFinished : ReadResult::kBlocked;
-      };
-      return make_pipeline(make_function_source(1, read_batch), counters_);
+      return make_step_pipeline(ExportStep::kFlush, &Export::try_publish);
     }
     if (!pipeline->has_sink()) {
       set_sink(*pipeline, counters_, [this] { return std::make_unique<LineWriter>(*this); });
@@ -80,12 +79,31 @@ class Export final : public PhysicalOperator {
     return reports_->send(0, payload, 1, step_ == ExportStep::kClose) != SendResult::kBlocked;
   }
 
-  // Does the steps that the session requests. Returns true after the last one.
-  bool try_publish() {
+  // Returns a pipeline that begins with `first_step`, and ends once `try_finish` returns true.
+  Pipeline make_step_pipeline(ExportStep first_step, bool (Export::*try_finish)()) {
+    step_ = first_step;
+    is_reported_ = false;
+    const auto read_batch = [this, try_finish](Batch& /*batch*/) {
+      return (this->*try_finish)() ? ReadResult::kFinished : ReadResult::kBlocked;
+    };
+    return make_pipeline(make_function_source(1, read_batch), counters_);
+  }
+
+  bool try_open() {
+    if (!try_run_steps(ExportStep::kOpen)) return false;
+    for (NodeOutput& output : outputs_) output.queue_bytes(header_);
+    byte_count_ += outputs_.size() * std::exchange(header_, {}).size();
+    return true;
+  }
+
+  bool try_publish() { return try_run_steps(ExportStep::kClose); }
+
+  // Does the steps that the session requests. Returns true after `last_step`.
+  bool try_run_steps(ExportStep last_step) {
     while (true) {
       if (!is_reported_) is_reported_ = try_complete_step();
       if (!is_reported_) return false;
-      if (step_ == ExportStep::kClose) return true;
+      if (step_ == last_step) return true;
       std::string payload;
       if (commit_stream_->receive(payload) != ReceiveResult::kPayload) return false;
       step_ = deserialize<ExportStep>(payload);
@@ -93,6 +111,7 @@ class Export final : public PhysicalOperator {
     }
   }
 
+  std::string header_;
   PlanNodeCounters& counters_;
   PlanInput input_;
   // The first gets all rows. The others stand in for those of drained nodes.
@@ -102,7 +121,7 @@ class Export final : public PhysicalOperator {
   std::atomic<uint64_t> row_count_ = 0;
   std::atomic<uint64_t> byte_count_ = 0;
   bool is_input_finished_ = false;
-  ExportStep step_ = ExportStep::kFlush;
+  ExportStep step_ = ExportStep::kInitial;
   bool is_reported_ = false;
 };
 

@@ -12,7 +12,11 @@ namespace mpp {
 // The payload of the commit stream. The session requests a step once all nodes have reported the
 // preceding one, so files of two exports never have their final names at the same time.
 enum class ExportStep : uint8_t {
-  kWrite,
+  kInitial,
+  // Refuses names that conflict with existing files. It needs no request.
+  kCheck,
+  // Creates the temporary file, or starts the program. The rows are written after this step.
+  kOpen,
   // Makes the temporary file durable. It needs no request.
   kFlush,
   // Moves the previous file away. A node whose query fails moves it back.
@@ -25,7 +29,7 @@ enum class ExportStep : uint8_t {
   kClose
 };
 
-// Data node to session, after each step from kFlush on.
+// Data node to session, after each step.
 struct ExportReport {
   uint64_t row_count = 0;
   uint64_t byte_count = 0;

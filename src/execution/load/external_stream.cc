@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <span>
 #include <system_error>
 
 #include "common/error.h"
@@ -33,6 +34,7 @@ constexpr int kWatchdogDataPipe = 4;
 constexpr char kWatchdogScript[] =
     R"(({ read -r line <&3 || kill -s KILL 0; } </dev/null >/dev/null &); exec /bin/sh -c "$1" sh 3<&- 4<&-)";
 constexpr std::string_view kExternalRoutineException = "38000";
+constexpr char kExportIdHint[] = "Put {export_id} in the name of the program's output.";
 
 // The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
 std::string_view get_file_sqlstate(int error_number) {
@@ -77,7 +79,31 @@ void remove_earlier_withdrawn_files(const std::filesystem::path& final_path) {
   }
 }
 
+// Returns one of `paths` that exists, or a file that adds an extension to one, as gzip does.
+std::optional<std::string> find_existing_output(std::span<const std::string> paths) {
+  for (const std::string& path : paths) {
+    std::error_code error;
+    if (std::filesystem::exists(path, error)) return path;
+    const std::filesystem::path name = path;
+    const std::string prefix = name.filename().native() + '.';
+    for (std::filesystem::directory_iterator entry(name.parent_path(), error), end; entry != end;
+         entry.increment(error)) {
+      if (entry->path().filename().native().starts_with(prefix)) return entry->path();
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+Error make_input_count_error(std::string_view input_name, uint32_t node_count) {
+  return Error(sqlstate::kObjectNotInPrerequisiteState,
+               fmt::format("COPY with ON_NODES from {} needs the option INPUT_COUNT", input_name),
+               "The cluster may have had more data nodes, whose inputs would be omitted.",
+               fmt::format("If there are exactly {0} inputs, add INPUT_COUNT {0}. Otherwise load "
+                           "each input without ON_NODES.",
+                           node_count));
+}
 
 ExternalStream::~ExternalStream() {
   // The program dies before its pipe is closed, so that it never sees the end of a partial output.
@@ -100,6 +126,8 @@ uint64_t ExternalStream::open_input() {
   descriptor_ = open(source_.text.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   if (descriptor_ < 0) throw_stream_error("open", errno);
   const ExportStamp stamp = read_export_stamp(descriptor_).value_or(ExportStamp{});
+  if (source_.requires_stamp && stamp.file_count == 0)
+    throw make_input_count_error(fmt::format("file \"{}\"", source_.text), source_.source_count);
   if (stamp.file_count > source_.source_count) {
     throw Error(
         sqlstate::kObjectNotInPrerequisiteState,
@@ -127,12 +155,44 @@ void ExternalStream::finish_input() {
   wait_for_program(read_bytes(&byte, 1) > 0 ? 128 + SIGPIPE : 0);
 }
 
+void ExternalStream::check_output_names() const {
+  check_no_surplus_file();
+  if (const std::optional<std::string> path = find_existing_output(source_.output_paths)) {
+    throw Error(sqlstate::kObjectNotInPrerequisiteState,
+                fmt::format("output \"{}\" of the program already exists on data node \"{}\"",
+                            *path, source_.node_name),
+                "If one program failed, the outputs would mix the rows of two exports.",
+                kExportIdHint);
+  }
+}
+
+// A path of another file system, such as HDFS, passes check_output_names() even if it exists there.
+void ExternalStream::check_program_has_written_output() const {
+  if (source_.output_paths.empty() || find_existing_output(source_.output_paths)) return;
+  throw Error(sqlstate::kObjectNotInPrerequisiteState,
+              fmt::format("the program has not created file \"{}\" on data node \"{}\"",
+                          source_.output_paths.back(), source_.node_name),
+              "Without {export_id}, a program must write a new local file.", kExportIdHint);
+}
+
+// Opening an existing file checks its permissions, and does not change it.
+void ExternalStream::open_existing_output() {
+  while (true) {
+    descriptor_ = open(source_.text.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+    const int error_number = errno;
+    if (descriptor_ >= 0 || error_number == ENOENT) return;
+    // A blocking open() of a FIFO without a reader could not be cancelled.
+    if (std::error_code error;
+        error_number != ENXIO || !std::filesystem::is_fifo(source_.text, error))
+      throw_stream_error("open", error_number);
+    check_is_running();
+    poll(nullptr, 0, kStopCheckIntervalMs);
+  }
+}
+
 void ExternalStream::open_output() {
   if (source_.is_program) return start_program(STDIN_FILENO);
-  check_no_surplus_file();
-  // Opening an existing file checks its permissions, and does not change it.
-  descriptor_ = open(source_.text.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC);
-  if (descriptor_ < 0 && errno != ENOENT) throw_stream_error("open", errno);
+  open_existing_output();
   struct stat status{.st_mode = kNewFileMode};
   if (descriptor_ >= 0) {
     if (fstat(descriptor_, &status) != 0) throw_stream_error("open", errno);
@@ -201,7 +261,10 @@ void ExternalStream::withdraw_previous_file() {
 }
 
 void ExternalStream::publish_output() {
-  if (pid_ != 0) wait_for_program();
+  if (pid_ != 0) {
+    wait_for_program();
+    check_program_has_written_output();
+  }
   if (temporary_path_.empty()) return;
   if (rename(temporary_path_.c_str(), final_path_.c_str()) != 0)
     throw_stream_error("replace", errno);

@@ -7,9 +7,13 @@
 #include <string>
 #include <string_view>
 
+#include "common/error.h"
 #include "execution/copy_format.h"
 
 namespace mpp {
+
+// `input_name` describes an input that cannot show how many inputs exist, for example a program.
+Error make_input_count_error(std::string_view input_name, uint32_t node_count);
 
 // A file or a program of COPY with ON_NODES, as either its input or its output. Methods block, and
 // throw Error after a failure or once `is_stopped` is set. The destructor kills the program, and
@@ -27,7 +31,9 @@ class ExternalStream {
   // Waits for the program, and throws if it failed.
   void finish_input();
 
-  // A regular file is written under a temporary name in its directory.
+  // Throws if the output would exist beside, or a program would replace, a file of another export.
+  void check_output_names() const;
+  // A regular file is written under a temporary name in its directory. Waits for a FIFO's reader.
   void open_output();
   void write_bytes(std::string_view bytes);
   // Makes the temporary file durable.
@@ -47,6 +53,8 @@ class ExternalStream {
   // Returns 0 or the error number.
   int restore_previous_file();
   void check_no_surplus_file() const;
+  void check_program_has_written_output() const;
+  void open_existing_output();
   void check_is_running() const;
   void wait_for_event(short event) const;
   [[noreturn]] void throw_stream_error(std::string_view action, int error_number) const;

@@ -13,7 +13,13 @@ constexpr size_t kMaxQueuedBytes = size_t{2} << 20;
 ExportReport run_step(ExportStep step, ExternalStream& stream) {
   ExportReport report{.has_regular_file = stream.has_temporary_file()};
   switch (step) {
-    case ExportStep::kWrite:
+    case ExportStep::kInitial:
+      break;
+    case ExportStep::kCheck:
+      stream.check_output_names();
+      break;
+    case ExportStep::kOpen:
+      stream.open_output();
       break;
     case ExportStep::kFlush:
       stream.flush_output();
@@ -92,8 +98,7 @@ bool NodeOutput::try_step(ExportStep step, ExportReport& report) {
 
 void NodeOutput::write_output() {
   ExternalStream stream(target_, is_stopped_);
-  stream.open_output();
-  for (ExportStep step = ExportStep::kWrite; step != ExportStep::kClose;) {
+  for (ExportStep step = ExportStep::kInitial; step != ExportStep::kClose;) {
     while (const std::optional<std::string> bytes = wait_for_work()) stream.write_bytes(*bytes);
     step = get_requested_step();
     ExportReport report = run_step(step, stream);

@@ -21,12 +21,13 @@ class NodeOutput {
   NodeOutput(const CopySource& target, WakeCallback wake);
   ~NodeOutput();
 
+  // Precondition: kOpen is complete.
   void queue_bytes(std::string bytes);
   // These two throw the Error of a step that has failed.
   [[nodiscard]] bool has_room() const;
   // Lets the thread do `step`, and returns whether it has completed that one. If so, it sets
   // has_regular_file and error in `report`, where they apply.
-  // Precondition: all bytes are queued, and the step requested before is complete.
+  // Precondition: the step requested before is complete. From kFlush on, all bytes are queued.
   bool try_step(ExportStep step, ExportReport& report);
 
  private:
@@ -41,8 +42,8 @@ class NodeOutput {
   std::condition_variable has_work_;
   std::deque<std::string> chunks_ ABSL_GUARDED_BY(mutex_);
   size_t queued_byte_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  ExportStep requested_step_ ABSL_GUARDED_BY(mutex_) = ExportStep::kWrite;
-  ExportStep completed_step_ ABSL_GUARDED_BY(mutex_) = ExportStep::kWrite;
+  ExportStep requested_step_ ABSL_GUARDED_BY(mutex_) = ExportStep::kInitial;
+  ExportStep completed_step_ ABSL_GUARDED_BY(mutex_) = ExportStep::kInitial;
   // The outcome of `completed_step_`, without counts.
   ExportReport report_ ABSL_GUARDED_BY(mutex_);
   std::exception_ptr error_ ABSL_GUARDED_BY(mutex_);

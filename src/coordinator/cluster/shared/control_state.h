@@ -17,6 +17,7 @@ struct PublishedMap {
   std::vector<ClusterNode> nodes;
   // See list_quorum_nodes().
   std::vector<NodeIndex> quorum_nodes;
+  bool may_have_had_more_nodes = false;
 };
 
 struct ControlState {

@@ -65,9 +65,13 @@ std::shared_ptr<const ShardMap> get_shard_map() {
 
 const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes; }
 
+bool may_cluster_have_shrunk() { return get_published_map()->may_have_had_more_nodes; }
+
 void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes) {
-  get_control_state().published_map.write_value(
-      {layout.map, layout.nodes, {quorum_nodes.begin(), quorum_nodes.end()}});
+  get_control_state().published_map.write_value({layout.map,
+                                                 layout.nodes,
+                                                 {quorum_nodes.begin(), quorum_nodes.end()},
+                                                 may_have_had_more_nodes(layout)});
   read_cache();
 }
 

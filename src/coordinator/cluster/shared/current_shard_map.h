@@ -23,6 +23,8 @@ bool are_most_nodes_down();
 // of any of these functions, get_data_nodes() has every node of the result.
 const std::vector<ClusterNode>& get_cluster_nodes();
 inline uint32_t get_node_count() { return get_cluster_nodes().size(); }
+// Returns may_have_had_more_nodes() of the published layout.
+bool may_cluster_have_shrunk();
 
 // For the dispatcher's main thread. Precondition: `layout` is durable, also on the standby.
 void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes);
