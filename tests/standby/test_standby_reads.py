@@ -297,15 +297,25 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
     assert set(sqlstates.values()) <= {"08006", "57014"}, sqlstates
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the old catalog has no cast")
-def test_stalled_standby_ignores_no_new_cast(hosts, reader):
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT 255::text",
+        "SELECT ('{255}'::int[])::text[]",
+        "SELECT 255 || 'th'::text",
+        "SELECT quote_literal(255)",
+        "SELECT number::text FROM generate_series(255, 255) number",
+        "SELECT 255::text, pg_backend_pid()",
+    ],
+)
+def test_stalled_standby_ignores_no_new_cast(hosts, reader, query):
     hosts.wait_for_replay()
     reader.execute("TABLE counters; SET statement_timeout = '1500ms'")
     try:
         with hosts.standby.pause("startup"):
             hosts.execute("CREATE CAST (int AS text) WITH FUNCTION to_hex(int)")
             with pytest.raises(psycopg.OperationalError):
-                reader.execute("SELECT 255::text")
+                reader.execute(query)
     finally:
         hosts.execute("DROP CAST (int AS text)")
         hosts.wait_for_replay()
@@ -348,6 +358,7 @@ def test_stalled_standby_answers_status_queries(hosts, reader):
         "SELECT * FROM pg_stat_wal_receiver, pg_stat_database_conflicts, pg_stat_recovery_prefetch",
         "SELECT version(), current_setting('port'), count(*) FROM pg_settings",
         "SELECT set_config('search_path', 'public', false)",
+        "SELECT current_setting('port')::int, pg_is_in_recovery()::text",
         "SET ROLE NONE",
         "TABLE pg_replication_slots",
         "TABLE mpp.standby",

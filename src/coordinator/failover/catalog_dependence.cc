@@ -43,6 +43,10 @@ struct Sources {
   const Query* top_query = nullptr;
   bool has_status_function = false;
   bool has_shared_catalog = false;
+  // current_setting(), or a volatile function such as pg_last_wal_replay_lsn().
+  bool has_server_value = false;
+  // See is_replaceable_conversion().
+  bool has_replaceable_conversion = false;
 };
 
 bool has_prefix(std::string_view name, std::span<const std::string_view> prefixes) {
@@ -71,6 +75,9 @@ bool may_read_catalog(Oid function_oid, void* context) {
     return false;
   }
   if (!is_builtin) return true;
+  sources.has_server_value |=
+      name == "current_setting" ||
+      (name.starts_with("pg_") && func_volatile(function_oid) == PROVOLATILE_VOLATILE);
   // is_monitoring_function() decides about the volatile ones.
   if (func_volatile(function_oid) != PROVOLATILE_STABLE) return false;
   Oid* argument_types = nullptr;
@@ -131,6 +138,32 @@ bool names_user_object(Node* node) {
   }
 }
 
+// The bodies of these SQL functions cast an argument of any type to text.
+bool is_text_casting_function(Oid function_oid, void* /*context*/) {
+  return function_oid == F_ANYTEXTCAT || function_oid == F_TEXTANYCAT ||
+         function_oid == F_QUOTE_LITERAL_ANYELEMENT || function_oid == F_QUOTE_NULLABLE_ANYELEMENT;
+}
+
+// Returns whether `node` converts a value without an entry in pg_cast, which a commit may have
+// added.
+bool is_replaceable_conversion(Node* node) {
+  return IsA(node, CoerceViaIO) || IsA(node, ArrayCoerceExpr) ||
+         check_functions_in_node(node, is_text_casting_function, nullptr);
+}
+
+bool is_mutable_function(Oid function_oid, void* /*context*/) {
+  return func_volatile(function_oid) != PROVOLATILE_IMMUTABLE &&
+         !is_text_casting_function(function_oid, nullptr);
+}
+
+// Returns false if the value of `node` follows from constants.
+bool has_variable_input(Node* node, void* context) {
+  return node != nullptr && (IsA(node, Var) || IsA(node, Aggref) || IsA(node, SubLink) ||
+                             IsA(node, CaseTestExpr) || IsA(node, SQLValueFunction) ||
+                             check_functions_in_node(node, is_mutable_function, context) ||
+                             expression_tree_walker_impl(node, has_variable_input, context));
+}
+
 // Returns the value that the query's condition requires of `name`, or else `name`. A worker of
 // pg_dump runs "SELECT set_config(name, ...) FROM pg_settings WHERE name = ..." while its leader
 // may block the replay.
@@ -157,6 +190,10 @@ bool find_catalog_use(Node* node, void* context) {
   if (names_user_object(node) ||
       may_assign_catalog_setting(node, *static_cast<Sources*>(context)->top_query))
     return true;
+  if (is_replaceable_conversion(node)) {
+    if (!has_variable_input(node, nullptr)) return true;
+    static_cast<Sources*>(context)->has_replaceable_conversion = true;
+  }
   switch (nodeTag(node)) {
     case T_Query:
       return query_tree_walker_impl(castNode(Query, node), find_catalog_use, context,
@@ -190,8 +227,10 @@ bool find_catalog_use(Node* node, void* context) {
 
 bool is_catalog_independent(Query* query) {
   Sources sources{query};
-  return !find_catalog_use(reinterpret_cast<Node*>(query), &sources) &&
-         (sources.has_status_function || !sources.has_shared_catalog);
+  if (find_catalog_use(reinterpret_cast<Node*>(query), &sources)) return false;
+  if (sources.has_status_function) return true;
+  return !sources.has_shared_catalog &&
+         (sources.has_server_value || !sources.has_replaceable_conversion);
 }
 
 bool is_catalog_setting(const char* name) {
