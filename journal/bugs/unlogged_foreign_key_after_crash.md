@@ -22,4 +22,7 @@
   the table unlogged, with a warning (`test_table_that_cannot_become_logged_does_not_block_the_upgrade`).
   A lock timeout still fails the start (`test_locked_referenced_table_fails_the_upgrade_until_it_is_repeated`).
   `test_upgrade_makes_a_referenced_table_logged` in `tests/operations/test_upgrade.py` shows it.
+- **Remainder:** After that warning, or a manual update, a crash still emptied the table. The update to 0.3.0 repeats the
+  conversion and fails instead. `mppctl` runs it after all databases are updated, and a marker file makes each start repeat it until it
+  succeeds. A restore only warns, since a backup's publication cannot be dropped. A commit that writes the referencing table fails meanwhile.
 - **Test:** `tests/ddl/test_implicit_rewrites.py`.

@@ -26,6 +26,12 @@ from harness.shards import list_copy_counts
 # Release 0.1.0 wrote this backup of two nodes after store_tables(). Its password has no other use.
 BACKUP_ARCHIVE = Path(__file__).with_name("backup-0.1.0.tar.xz")
 RELEASES = ["0.1.0", "0.2.0"]
+UNLOGGED_TABLES_BESIDE_PUBLICATION = """
+    CREATE UNLOGGED TABLE kinds (id int PRIMARY KEY);
+    CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY REFERENCES kinds) USING heap;
+    CREATE UNLOGGED TABLE child (id int REFERENCES lookup);
+    CREATE PUBLICATION feed FOR ALL TABLES; INSERT INTO kinds VALUES (1)"""
+LOOKUP_PERSISTENCE_QUERY = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
 EXTENSION_QUERY = """
     SELECT pg_describe_object(classid, objid, 0),
            CASE classid WHEN 'pg_proc'::regclass THEN pg_get_functiondef(objid)
@@ -318,27 +324,52 @@ def test_upgrade_makes_a_referenced_table_logged(upgraded, release, method):
 
 @pytest.mark.previous_release
 def test_table_that_cannot_become_logged_does_not_block_the_upgrade(upgraded):
-    assert "stays unlogged" in upgrade_unlogged_tables_beside_a_publication(upgraded)
-    assert upgraded.execute("TABLE kinds") == [(1,)]
+    """The start fails, but the servers run, so that the operator can remove the cause."""
+    upgrade_unlogged_tables_beside_a_publication(upgraded, "0.2.0")
+    upgraded.execute("INSERT INTO kinds VALUES (2); INSERT INTO lookup VALUES (2)")
+    for statement in ("INSERT INTO child VALUES (2)", "INSERT INTO child SELECT 2 FROM kinds"):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="unlogged table"):
+            upgraded.execute(statement)
+    assert upgraded.execute("TABLE child") == []
 
 
 @pytest.mark.previous_release
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the publication prevents it")
-def test_upgrade_makes_a_referenced_table_logged_beside_a_publication(upgraded):
-    upgrade_unlogged_tables_beside_a_publication(upgraded)
-    query = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
-    assert upgraded.fetch_value(query) == "p"
+@pytest.mark.parametrize("releases", ["0.1.0", "0.2.0", "0.2.0,0.2.1"])
+def test_upgrade_makes_a_referenced_table_logged_beside_a_publication(upgraded, releases):
+    upgrade_unlogged_tables_beside_a_publication(upgraded, *releases.split(","))
+    assert run_mppctl("start", "--dir", upgraded.directory, check=False).returncode == 1
+    upgraded.execute("DROP PUBLICATION feed")
+    run_mppctl("start", "--dir", upgraded.directory)
+    assert upgraded.fetch_value(LOOKUP_PERSISTENCE_QUERY) == "p"
 
 
-def upgrade_unlogged_tables_beside_a_publication(upgraded):
+@pytest.mark.previous_release
+def test_manual_update_makes_a_referenced_table_logged(upgraded):
     start_previous_release(upgraded, release="0.2.0")
-    upgraded.execute("""
-        CREATE UNLOGGED TABLE kinds (id int PRIMARY KEY);
-        CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY REFERENCES kinds) USING heap;
-        CREATE UNLOGGED TABLE child (id int REFERENCES lookup);
-        CREATE PUBLICATION feed FOR ALL TABLES; INSERT INTO kinds VALUES (1)""")
+    upgraded.execute("CREATE DATABASE closed")
+    with upgraded.connect(dbname="closed") as session:
+        session.execute(UNLOGGED_TABLES_BESIDE_PUBLICATION)
+    upgraded.execute("ALTER DATABASE closed ALLOW_CONNECTIONS false")
     run_previous_mppctl(upgraded, "stop", release="0.2.0")
-    return run_mppctl("start", "--dir", upgraded.directory).stderr
+    upgraded.start()
+    upgraded.execute("ALTER DATABASE closed ALLOW_CONNECTIONS true")
+    with upgraded.connect(dbname="closed") as session:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=r"lookup.*feed"):
+            session.execute("ALTER EXTENSION pg_mpp UPDATE")
+        session.execute("DROP PUBLICATION feed; ALTER EXTENSION pg_mpp UPDATE")
+        assert session.execute(LOOKUP_PERSISTENCE_QUERY).fetchone() == ("p",)
+
+
+def upgrade_unlogged_tables_beside_a_publication(upgraded, first_release, *later_releases):
+    start_previous_release(upgraded, release=first_release)
+    upgraded.execute(UNLOGGED_TABLES_BESIDE_PUBLICATION)
+    run_previous_mppctl(upgraded, "stop", release=first_release)
+    for release in later_releases:
+        run_previous_mppctl(upgraded, "start", release=release)
+        run_previous_mppctl(upgraded, "stop", release=release)
+    result = run_mppctl("start", "--dir", upgraded.directory, check=False)
+    assert result.returncode == 1
+    assert 'public.child references, cannot become logged: publication "feed"' in result.stderr
 
 
 @pytest.mark.previous_release

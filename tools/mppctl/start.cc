@@ -324,6 +324,7 @@ void start_cluster(const Options& options) {
   }
   if (finish_upgrade(config, directory, options, context))
     context.deadline = Clock::now() + options.get_timeout();
+  for (const Server& server : servers) make_referenced_tables_logged(config, server, options);
   // The remaining steps only wait, and must not delay a stop.
   lock.reset();
   wait_for_data_nodes(config, directory, options, context.deadline);

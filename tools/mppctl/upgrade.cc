@@ -1,5 +1,7 @@
 #include "mppctl/upgrade.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -13,6 +15,10 @@ namespace mppctl {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
+// Exists in the coordinator's data directory from an update until its referenced tables are logged.
+constexpr char kConversionMarkerName[] = "mpp_pending_conversion";
+// Part of the error of mpp.make_referenced_tables_logged() whose cause the operator must remove.
+constexpr char kPermanentConversionFailure[] = "cannot become logged:";
 
 // The script from 0.1.0 creates mpp.nodes and its function anew. Their privileges are restored
 // outside that script, where they would count as initial ones, which pg_dump omits.
@@ -78,34 +84,6 @@ constexpr char kSequenceRepairStatement[] = R"(
     END LOOP;
   END $$)";
 
-// Converts the tables that the update script has skipped. Fails while a distributed one among them
-// cannot be read. A permanent error, as for a table that a publication would include, must not
-// block the upgrade.
-constexpr char kForeignKeyRepairStatement[] = R"(
-  DO $$
-  DECLARE
-    constraint_oid oid;
-    is_pending boolean;
-  BEGIN
-    SET LOCAL client_min_messages = warning;
-    FOR constraint_oid IN
-      SELECT pg_constraint.oid FROM pg_constraint JOIN pg_class ON pg_class.oid = confrelid
-      WHERE contype = 'f' AND relpersistence = 'u' AND current_setting('mpp.role') = 'coordinator'
-    LOOP
-      SELECT is_upgrade_pending INTO STRICT is_pending FROM mpp.balance;
-      EXIT WHEN is_pending;
-      BEGIN
-        PERFORM mpp.make_referenced_table_logged(constraint_oid);
-      EXCEPTION
-        WHEN connection_exception OR transaction_rollback OR operator_intervention
-          OR lock_not_available THEN RAISE;
-        WHEN OTHERS THEN
-          RAISE WARNING 'referenced table % in database "%" stays unlogged: %',
-            (SELECT confrelid::regclass FROM pg_constraint WHERE oid = constraint_oid), current_database(), SQLERRM;
-      END;
-    END LOOP;
-  END $$)";
-
 // Repeats the statement while the nodes or the standby may still be connecting.
 void execute_until_deadline(Connection& connection, const char* statement,
                             Clock::time_point deadline) {
@@ -113,21 +91,19 @@ void execute_until_deadline(Connection& connection, const char* statement,
     try {
       connection.execute_statement(statement);
       return true;
-    } catch (const std::runtime_error&) {
-      if (Clock::now() >= deadline) throw;
+    } catch (const std::runtime_error& error) {
+      if (Clock::now() >= deadline || absl::StrContains(error.what(), kPermanentConversionFailure))
+        throw;
       return false;
     }
   };
   while (!try_execute()) std::this_thread::sleep_for(kPollInterval);
 }
 
-void repair_unlogged_tables(Connection& connection, Clock::time_point deadline) {
-  for (const char* statement : {kForeignKeyRepairStatement, kSequenceRepairStatement})
-    execute_until_deadline(connection, statement, deadline);
-}
-
 // Does not wait for a standby. One that lacks the update runs it at its first start as coordinator.
-void update_extension(Connection& connection, Clock::time_point deadline) {
+// `repair_statement` follows the update, and may need the data nodes.
+void update_extension(Connection& connection, Clock::time_point deadline,
+                      const char* repair_statement = kSequenceRepairStatement) {
   const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
   const std::string statement =
       fmt::format("SET synchronous_commit = local; SET lock_timeout = '{}s'; {}",
@@ -138,7 +114,7 @@ void update_extension(Connection& connection, Clock::time_point deadline) {
       "FROM pg_prepared_xacts WHERE database = current_database()");
   try {
     connection.execute_statement(statement.c_str());
-    repair_unlogged_tables(connection, deadline);
+    execute_until_deadline(connection, repair_statement, deadline);
   } catch (const std::runtime_error& error) {
     throw_error("could not update the extension {}: {}", context, error.what());
   }
@@ -256,8 +232,9 @@ void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator
   });
   connect_to_node(config, coordinator)
       .fetch_bytes("SELECT mpp.upgrade_storages(decode($1, 'hex'))", {descriptions});
-  visit_databases(config, coordinator, false,
-                  [&](Connection& connection) { repair_unlogged_tables(connection, deadline); });
+  visit_databases(config, coordinator, false, [&](Connection& connection) {
+    execute_until_deadline(connection, kSequenceRepairStatement, deadline);
+  });
 }
 
 void remove_directory(const fs::path& path) {
@@ -330,6 +307,8 @@ void install_extension(const Server& server, const ClusterConfig& config,
   }
   wait_for_disk_check(config, server, context.deadline);
   if (version) {
+    if (server.get_node().is_coordinator())
+      write_file(server.get_data_directory() / kConversionMarkerName, "", 0600, context.account);
     // A coordinator returns no result until its standby has connected, or is detached.
     Connection probe = connect_to_node(config, server.get_node());
     execute_until_deadline(probe, "SELECT FROM pg_database", context.deadline);
@@ -345,6 +324,25 @@ void install_extension(const Server& server, const ClusterConfig& config,
     }
   }
   write_file(marker, MPP_VERSION, 0600, context.account);
+}
+
+void make_referenced_tables_logged(const ClusterConfig& config, const Server& server,
+                                   const Options& options) {
+  const fs::path marker = server.get_data_directory() / kConversionMarkerName;
+  if (!fs::exists(marker) || !is_acting_coordinator(server)) return;
+  bool is_complete = true;
+  visit_databases(config, server.get_node(), true, [&](Connection& connection) {
+    try {
+      update_extension(connection, Clock::now() + options.get_timeout(),
+                       "SELECT mpp.make_referenced_tables_logged()");
+    } catch (const std::runtime_error& error) {
+      // The cause cannot be removed from a backup. The referencing table refuses writes meanwhile.
+      if (!options.is_restoring) throw;
+      fmt::print(stderr, "Warning: {}\n", error.what());
+      is_complete = false;
+    }
+  });
+  if (is_complete) fs::remove(marker);
 }
 
 void remove_replication_state(const Server& server) {

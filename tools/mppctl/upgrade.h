@@ -31,4 +31,10 @@ std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::p
 bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
                     LaunchContext context);
 
+// After an update of the coordinator's extension, converts the unlogged heap tables that
+// distributed tables reference. Throws if one cannot become logged; the next call then repeats the
+// conversion.
+void make_referenced_tables_logged(const ClusterConfig& config, const Server& server,
+                                   const Options& options);
+
 }  // namespace mppctl

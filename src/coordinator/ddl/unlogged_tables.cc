@@ -8,6 +8,7 @@
 #include "coordinator/access/event_rewrite.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/write/transaction_writes.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -107,6 +108,11 @@ void require_ownership(Oid table_oid, Oid role_oid) {
               "USING heap.");
 }
 
+List* copy_foreign_keys(Relation table) {
+  return call_postgres(
+      [&] { return static_cast<List*>(copyObjectImpl(RelationGetFKeyList(table))); });
+}
+
 // Locks and adds the table if it is unlogged, and then the unlogged tables that it references: the
 // dump of a logged table with such a key could not be restored. Returns whether any is in use.
 bool collect_unlogged_tables(Oid table_oid, Oid role_oid, std::set<Oid>& table_oids) {
@@ -118,9 +124,7 @@ bool collect_unlogged_tables(Oid table_oid, Oid role_oid, std::set<Oid>& table_o
   require_ownership(table_oid, role_oid);
   table_oids.insert(table_oid);
   bool is_in_use = table->rd_refcnt > 1 || has_queued_events(table.get());
-  List* keys = call_postgres(
-      [&] { return static_cast<List*>(copyObjectImpl(RelationGetFKeyList(table.get()))); });
-  foreach_node(ForeignKeyCacheInfo, key, keys) {
+  foreach_node(ForeignKeyCacheInfo, key, copy_foreign_keys(table.get())) {
     is_in_use |= collect_unlogged_tables(key->confrelid, role_oid, table_oids);
   }
   return is_in_use;
@@ -169,6 +173,25 @@ void convert_or_postpone(Oid constraint_oid, bool is_referencing_table_logged) {
   const Conversion conversion{GetUserId(), is_referencing_table_logged};
   if (!try_convert_referenced_tables(constraint_oid, conversion))
     postponed_conversions.insert_or_assign(constraint_oid, conversion);
+}
+
+// Such a key is from an earlier release, and exists until the update has converted its table.
+void refuse_unlogged_references(Oid table_oid) {
+  if (!is_unlogged(table_oid) || !may_be_distributed(table_oid, false)) return;
+  const OpenRelation table(table_oid, AccessShareLock);
+  foreach_node(ForeignKeyCacheInfo, key, copy_foreign_keys(table.get())) {
+    if (!key->conenforced || !is_unlogged(key->confrelid) ||
+        may_be_distributed(key->confrelid, false))
+      continue;
+    throw Error(
+        sqlstate::kObjectNotInPrerequisiteState,
+        fmt::format(
+            "cannot write distributed table \"{}\" while it references unlogged table \"{}\"",
+            RelationGetRelationName(table.get()),
+            call_postgres([&] { return get_rel_name(key->confrelid); })),
+        "A crash empties an unlogged heap table, but not a distributed one.",
+        "Run ALTER TABLE ... SET LOGGED on the referenced table.");
+  }
 }
 
 }  // namespace
@@ -252,6 +275,7 @@ void convert_postponed_tables() {
         "the table that constraint \"{}\" references cannot become logged, because it is in use",
         NameStr(find_foreign_key(constraint_oid)->conname));
   }
+  std::ranges::for_each(get_transaction_writes().written_table_oids, refuse_unlogged_references);
 }
 
 void discard_postponed_tables() { postponed_conversions.clear(); }

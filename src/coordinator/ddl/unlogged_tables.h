@@ -34,6 +34,7 @@ void reset_owned_sequence_logs(Oid table_oid);
 // one logged. If it has an open cursor or queued trigger events, that is postponed to the commit.
 void make_referenced_table_logged(Oid constraint_oid);
 // Called before the commit, when the transaction's triggers have fired and its cursors are closed.
+// Throws if it has written a distributed table that still references an unlogged heap table.
 void convert_postponed_tables();
 // Called when the transaction ends. Does not throw.
 void discard_postponed_tables();

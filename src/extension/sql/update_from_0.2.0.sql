@@ -48,12 +48,6 @@ BEGIN
         WHERE NOT EXISTS (SELECT FROM keys JOIN pg_am ON pg_am.oid = target_method
                           WHERE amname = 'mpp' AND source_method <> target_method)
     LOOP
-        BEGIN
-            PERFORM mpp.make_referenced_table_logged(key.oid);
-        EXCEPTION WHEN lock_not_available OR transaction_rollback THEN
-            RAISE;
-        WHEN OTHERS THEN
-            RAISE WARNING 'referenced table % stays unlogged: %', key.confrelid::regclass, SQLERRM;
-        END;
+        PERFORM mpp.make_referenced_table_logged(key.oid);
     END LOOP;
 END $$;
