@@ -6,7 +6,7 @@
 #include "common/serialization.h"
 #include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
-#include "coordinator/query/analysis/side_effects.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/pipeline/columns.h"
 #include "planner/expression_constructors.h"
@@ -74,26 +74,15 @@ Node* get_partition_constraint(Relation relation) {
   return conjuncts != NIL ? as_node(make_ands_explicit(conjuncts)) : nullptr;
 }
 
-// A stable user function may run a query, which must not start while a load is running.
-bool calls_mutable_user_function(Node* node, Index /*depth*/) {
-  const auto is_mutable_user_function = [](Oid function_oid, void*) {
-    return function_oid >= FirstNormalObjectId &&
-           func_volatile(function_oid) != PROVOLATILE_IMMUTABLE;
-  };
-  return call_postgres(
-      [&] { return check_functions_in_node(node, is_mutable_user_function, nullptr); });
-}
-
 bool can_check_on_nodes(Relation relation, List* violations) {
-  if (reads_pseudocolumn(violations) || has_descendant(violations, calls_mutable_user_function) ||
-      find_strongest_effect(violations) != Effect::kNone) {
+  // A query must not start while a load is running.
+  const FunctionProperties properties = analyze_expression(violations);
+  if (reads_pseudocolumn(violations) || properties.may_run_query || properties.is_volatile() ||
+      properties.effect != Effect::kNone) {
     return false;
   }
   foreach_ptr(Node, violation, violations) {
-    if (call_postgres([&] { return contain_volatile_functions(violation); }) ||
-        !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
-      return false;
-    }
+    if (!can_filter_on_nodes(RelationGetRelid(relation), violation)) return false;
   }
   return true;
 }

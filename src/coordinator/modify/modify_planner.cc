@@ -8,7 +8,7 @@
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/modify/supported_statements.h"
 #include "coordinator/modify/volatile_targets.h"
-#include "coordinator/query/analysis/side_effects.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
@@ -262,7 +262,7 @@ const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned
   if (reason != nullptr) return reason;
   if (statement->onConflict != nullptr && target.arbiter_columns == NIL) return "no unique key";
   const ChangeQuery changes = make_change_query(*statement, target);
-  if (call_cpp([&] { return find_strongest_effect(changes.query); }) != Effect::kNone)
+  if (call_cpp([&] { return analyze_expression(changes.query).effect; }) != Effect::kNone)
     return "a domain with a volatile constraint";
   const DistributedSubplan* subplan = try_distribute(changes.query, &reason);
   if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";

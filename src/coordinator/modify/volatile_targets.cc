@@ -2,7 +2,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/modify/query_layers.h"
-#include "coordinator/query/analysis/side_effects.h"
+#include "coordinator/query/analysis/function_properties.h"
 
 extern "C" {
 #include "nodes/plannodes.h"
@@ -14,7 +14,7 @@ namespace mpp {
 namespace {
 
 bool has_effect(void* expression) {
-  return call_cpp([&] { return find_strongest_effect(expression); }) != Effect::kNone;
+  return call_cpp([&] { return analyze_expression(expression).effect; }) != Effect::kNone;
 }
 
 Plan* add_volatile_projection(Plan* join) {

@@ -19,11 +19,12 @@ namespace {
 
 using EffectFinder = Effect (*)(void* tree);
 
+Effect find_strongest_effect(void* tree) { return analyze_expression(tree).effect; }
+
 // Counts a random value or the time as Effect::kAny, because a second evaluation would differ.
 Effect find_repetition_effect(void* tree) {
-  return call_postgres([&] { return contain_volatile_functions(as<Node>(tree)); })
-             ? Effect::kAny
-             : find_strongest_effect(tree);
+  const FunctionProperties properties = analyze_expression(tree);
+  return properties.is_volatile() ? Effect::kAny : properties.effect;
 }
 
 Effect find_expression_effect(std::initializer_list<void*> expressions,

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/analysis/postgres_tree.h"
-#include "coordinator/query/analysis/side_effects.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -63,7 +63,7 @@ bool has_avoidable_quadratic_cost(JoinPath* join, List* alternatives) {
 }
 
 bool has_effect(void* tree) {
-  return tree != nullptr && find_strongest_effect(tree) != Effect::kNone;
+  return tree != nullptr && analyze_expression(tree).effect != Effect::kNone;
 }
 
 bool has_subplan_effect(const PlannerInfo& root) {

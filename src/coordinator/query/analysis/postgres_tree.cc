@@ -1,11 +1,11 @@
 #include "coordinator/query/analysis/postgres_tree.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <exception>
 
 extern "C" {
 #include "access/sysattr.h"
-#include "access/transam.h"
-#include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "utils/array.h"
 #include "utils/fmgrtab.h"
@@ -185,12 +185,14 @@ bool is_scalar_operation(Node* node) {
   }
 }
 
-bool calls_mutable_user_function(Node* node) {
-  const auto is_mutable = [](Oid function_oid, void*) {
-    return function_oid >= FirstNormalObjectId &&
-           func_volatile(function_oid) != PROVOLATILE_IMMUTABLE;
+void visit_node_functions(Node* node, absl::FunctionRef<void(Oid)> visit) {
+  absl::InlinedVector<Oid, 2> function_oids;
+  const auto append_function = [](Oid function_oid, void* oids) {
+    as<decltype(function_oids)>(oids)->push_back(function_oid);
+    return false;
   };
-  return call_postgres([&] { return check_functions_in_node(node, is_mutable, nullptr); });
+  call_postgres([&] { check_functions_in_node(node, append_function, &function_oids); });
+  for (const Oid function_oid : function_oids) visit(function_oid);
 }
 
 std::string_view get_builtin_symbol(Oid function_oid) {

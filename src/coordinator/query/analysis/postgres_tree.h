@@ -51,9 +51,8 @@ bool has_outer_reference(void* node);
 // Returns whether `node` is a constant, a parameter, a list, or a scalar expression whose value
 // depends only on its children and its functions, and not on a row or on the executor's state.
 bool is_scalar_operation(Node* node);
-// Returns whether `node` itself calls a user-defined function that is not immutable. Even a stable
-// one can return another value each time, if it runs a query with LIMIT.
-bool calls_mutable_user_function(Node* node);
+// Visits the functions that `node` itself calls.
+void visit_node_functions(Node* node, absl::FunctionRef<void(Oid)> visit);
 
 // Returns pg_proc.prosrc of a function that is compiled into the server, else an empty string.
 std::string_view get_builtin_symbol(Oid function_oid);

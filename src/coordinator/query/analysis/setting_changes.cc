@@ -1,186 +1,331 @@
 #include "coordinator/query/analysis/setting_changes.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <re2/re2.h>
+#include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <span>
-#include <string>
-#include <vector>
-
-#include "coordinator/query/analysis/setting_set.h"
 
 extern "C" {
+#include "access/genam.h"
 #include "access/htup_details.h"
-#include "access/transam.h"
+#include "access/table.h"
+#include "catalog/pg_cast.h"
+#include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
+#include "common/keywords.h"
+#include "parser/scanner.h"
 #include "utils/builtins.h"
 #include "utils/catcache.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
 namespace mpp {
 namespace {
 
-// The functions down to read_function_source() are C-style code.
-bool append_function(Oid function_oid, void* function_oids) {
-  if (function_oid >= FirstNormalObjectId) {
-    List*& oids = *as<List*>(function_oids);
-    oids = list_append_unique_oid(oids, function_oid);
-  }
-  return false;
-}
-
-// Appends the overloads of all schemas.
-void append_named_functions(const char* name, List*& function_oids) {
-  CatCList* functions = SearchSysCacheList1(PROCNAMEARGSNSP, CStringGetDatum(name));
-  for (CatCTup* member : std::span(&functions->members[0], functions->n_members)) {
-    append_function(reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->oid, &function_oids);
-  }
-  ReleaseSysCacheList(functions);
-}
-
-void append_setting(const char* name, List*& settings) {
-  settings = lappend(settings, makeString(pstrdup(name != nullptr ? name : "")));
-}
-
-struct FunctionSource {
-  const char* source = "";
-  // Set instead for a body in the syntax of the SQL standard.
-  void* tree = nullptr;
+// parser/scanner.h fixes these codes, whose names are in a header that is not installed.
+enum TokenCode : uint16_t {
+  kIdentifier = 258,
+  kUnicodeIdentifier = 259,
+  kString = 261,
+  kOperator = 265,
+  kFirstKeyword = 275
 };
 
-// Returns an empty body unless the function has that `volatility`.
-FunctionSource read_function_source(Oid function_oid, char volatility) {
-  FunctionSource body;
-  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
-  if (!HeapTupleIsValid(tuple)) return body;
-  if (reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple))->provolatile == volatility) {
-    bool is_null = false;
-    const Datum tree = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_null);
-    if (!is_null) body.tree = stringToNode(TextDatumGetCString(tree));
-    body.source = TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_prosrc));
-  }
-  ReleaseSysCache(tuple);
-  return body;
+// A keyword has the code kIdentifier, and any other single character is its own code.
+struct Token {
+  int code = 0;
+  std::string text;
+};
+
+bool is_any_of(const Token& token, std::initializer_list<std::string_view> words) {
+  return token.code != kString && std::ranges::count(words, token.text) > 0;
 }
 
-void append_tree_calls(void* tree, List*& function_oids, List*& settings) {
-  visit_descendants(tree, [&](Node* node, Index) {
-    call_postgres([&] {
-      if (IsA(node, FuncExpr) && as<FuncExpr>(node)->funcid == F_SET_CONFIG) {
-        append_setting(get_setting_name(*as<FuncExpr>(node)), settings);
+// Returns nothing if PostgreSQL's lexer refuses `source`. The lexer holds no resource but memory.
+std::vector<Token> split_tokens(const char* source) {
+  core_yy_extra_type state;
+  core_yyscan_t scanner =
+      call_postgres([&] { return scanner_init(source, &state, &ScanKeywords, ScanKeywordTokens); });
+  state.escape_string_warning = false;
+  std::vector<Token> tokens = {{';', ";"}};
+  core_YYSTYPE value;
+  YYLTYPE location = 0;
+  try {
+    while (const int code = call_postgres([&] { return core_yylex(&value, &location, scanner); })) {
+      if (code >= kFirstKeyword) {
+        tokens.push_back({kIdentifier, value.keyword});
+      } else if (code == kIdentifier || code == kString || code == kOperator) {
+        tokens.push_back({code, value.str});
+      } else {
+        tokens.push_back({code, std::string(code < kIdentifier ? 1 : 0, static_cast<char>(code))});
       }
-      check_functions_in_node(node, append_function, &function_oids);
-    });
-  });
-}
-
-// A match in a comment or a string only costs speed, here and in append_source_settings().
-void append_source_calls(std::string_view source, List*& function_oids) {
-  static const RE2 call_pattern(R"re((?:"([^"]+)"|([\w$\x80-\xff]+))\s*\()re", RE2::Latin1);
-  std::string quoted_name;
-  std::string plain_name;
-  while (RE2::FindAndConsume(&source, call_pattern, &quoted_name, &plain_name)) {
-    const std::string name =
-        (quoted_name + absl::AsciiStrToLower(plain_name)).substr(0, NAMEDATALEN - 1);
-    call_postgres([&] { append_named_functions(name.c_str(), function_oids); });
+    }
+  } catch (const PostgresError& error) {
+    const std::string& code = error.get_info().sqlstate;
+    if (!code.starts_with("42") && !code.starts_with("22") && !code.starts_with("0A")) throw;
+    return {};
   }
+  return tokens;
 }
 
-// Returns the setting that SET or RESET changes if `word` follows it, an empty name if that is
-// unknown, and null if `word` is rather a column of an UPDATE.
-const char* resolve_setting_name(const std::string& word) {
-  constexpr std::pair<std::string_view, const char*> kKeywords[] = {{"all", ""},
-                                                                    {"authorization", ""},
-                                                                    {"local", ""},
-                                                                    {"names", "client_encoding"},
-                                                                    {"schema", "search_path"},
-                                                                    {"session", ""},
-                                                                    {"time", "timezone"},
-                                                                    {"xml", "xmloption"}};
-  for (const auto& [keyword, name] : kKeywords) {
-    if (word == keyword) return name;
+const Token& get_token(std::span<const Token> tokens, size_t index) {
+  static const Token end;
+  return index < tokens.size() ? tokens[index] : end;
+}
+
+// Returns the first argument of the call at the start of `tokens`, if it is a string constant.
+std::string_view get_literal_argument(std::span<const Token> tokens) {
+  const bool is_literal =
+      get_token(tokens, 2).code == kString && is_any_of(get_token(tokens, 3), {",", ")"});
+  return is_literal ? tokens[2].text : std::string_view();
+}
+
+// The functions down to list_user_casts() are C-style code. Searches all schemas, because the
+// search_path of a later call is unknown. The OID is the first column of each catalog.
+List* list_named_objects(int cache_id, const std::string& name) {
+  List* oids = NIL;
+  CatCList* objects = SearchSysCacheList1(cache_id, CStringGetDatum(name.c_str()));
+  for (CatCTup* member : std::span(&objects->members[0], objects->n_members)) {
+    oids = lappend_oid(oids, *as<Oid>(GETSTRUCT(&member->tuple)));
   }
-  const bool is_setting =
-      word.find('.') != std::string::npos ||
-      call_postgres([&] { return GetConfigOption(word.c_str(), true, false); }) != nullptr;
-  return is_setting ? word.c_str() : nullptr;
+  ReleaseSysCacheList(objects);
+  return oids;
 }
 
-void append_source_settings(std::string_view source, List*& settings) {
-  static const RE2 command_pattern(
-      R"((?is)(?:^|[;'$]|\b(?:begin|then|else|loop)\b)(?:\s|--[^\n]*\n|/\*.*?\*/)*(?:re)?set\s+)"
-      R"((?:(?:local|session)\s+)?(?:(\w+(?:\.\w+)*)(?:[\s=]|$))?)",
-      RE2::Latin1);
-  static const RE2 call_pattern(R"((?i)\bset_config\b(?:\s*\(\s*'([\w.]+)'\s*,)?)", RE2::Latin1);
-  for (const RE2* pattern : {&command_pattern, &call_pattern}) {
-    std::string_view remainder = source;
-    for (std::string word; RE2::FindAndConsume(&remainder, *pattern, &word);) {
-      if (word.empty()) continue;
-      absl::AsciiStrToLower(&word);
-      if (const char* name = resolve_setting_name(word)) {
-        call_postgres([&] { append_setting(name, settings); });
+bool may_scan_run_code(Oid relation_oid) {
+  HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_oid));
+  const auto* relation = tuple != nullptr ? as<FormData_pg_class>(GETSTRUCT(tuple)) : nullptr;
+  return relation == nullptr || relation->relrowsecurity || relation->relkind == RELKIND_VIEW ||
+         relation->relkind == RELKIND_FOREIGN_TABLE;
+}
+
+List* list_user_casts() {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_cast_oid, BTGreaterEqualStrategyNumber, F_OIDGE,
+              ObjectIdGetDatum(FirstNormalObjectId));
+  Relation casts = table_open(CastRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(casts, CastOidIndexId, true, nullptr, 1, &key);
+  List* function_oids = NIL;
+  while (HeapTuple tuple = systable_getnext(scan)) {
+    function_oids = lappend_oid(function_oids, as<FormData_pg_cast>(GETSTRUCT(tuple))->castfunc);
+  }
+  systable_endscan(scan);
+  table_close(casts, AccessShareLock);
+  return function_oids;
+}
+
+// Collects the settings that stable functions read, or those that volatile ones assign.
+class SettingCollector {
+ public:
+  explicit SettingCollector(Volatility volatility) : volatility_(volatility) {}
+
+  void add_node(Node* node) {
+    const FunctionProperties properties = analyze_node(node);
+    if (!properties.is_user_defined) return add_properties(properties);
+    visit_node_functions(node, [&](Oid function_oid) { add_function(function_oid); });
+  }
+
+  void add_tree(void* tree) {
+    visit_descendants(tree, [&](Node* node, Index) { add_node(node); });
+  }
+
+  SettingSet collect_settings() {
+    is_in_body_ = true;
+    while (!pending_function_oids_.empty() && !settings_.has_all()) {
+      for (const Oid function_oid : std::exchange(pending_function_oids_, {}))
+        add_body(function_oid);
+    }
+    return settings_;
+  }
+
+ private:
+  [[nodiscard]] bool collects_reads() const { return volatility_ == Volatility::kStable; }
+
+  void add_unknown_code() {
+    if (collects_reads()) settings_.add_groups(kAllSettings);
+  }
+
+  void add_properties(const FunctionProperties& properties) {
+    settings_.add_settings(collects_reads() ? properties.read_settings
+                                            : properties.assigned_settings);
+    if (is_in_body_ && properties.effect == Effect::kAny) add_unknown_code();
+  }
+
+  void add_function(Oid function_oid) {
+    if (function_oid == InvalidOid) return;
+    const FunctionProperties properties = analyze_function(function_oid);
+    if (!properties.is_user_defined || properties.volatility != volatility_) {
+      add_properties(properties);
+    } else if (visited_function_oids_.insert(function_oid).second) {
+      pending_function_oids_.push_back(function_oid);
+    }
+  }
+
+  void add_body(Oid function_oid) {
+    HeapTuple tuple =
+        call_postgres([&] { return SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid)); });
+    if (tuple == nullptr) return;
+    const auto read_text = [&](AttrNumber number) {
+      return call_postgres([&] {
+        bool is_null = false;
+        const Datum value = SysCacheGetAttr(PROCOID, tuple, number, &is_null);
+        return is_null ? nullptr : TextDatumGetCString(value);
+      });
+    };
+    const std::string_view language = call_postgres(
+        [&] { return get_language_name(as<FormData_pg_proc>(GETSTRUCT(tuple))->prolang, false); });
+    if (const char* stored_tree = read_text(Anum_pg_proc_prosqlbody)) {
+      visit_descendants(call_postgres([&] { return stringToNode(stored_tree); }),
+                        [&](Node* node, Index) {
+                          add_node(node);
+                          if (IsA(node, RangeTblEntry))
+                            add_relation(as<RangeTblEntry>(node)->relid);
+                        });
+    } else if (language == "sql" || language == "plpgsql") {
+      add_tokens(split_tokens(read_text(Anum_pg_proc_prosrc)));
+    } else {
+      add_unknown_code();
+    }
+  }
+
+  void add_tokens(std::span<const Token> tokens) {
+    if (tokens.empty()) add_unknown_code();
+    if (collects_reads() && !std::exchange(has_implicit_calls_, true)) add_implicit_calls();
+    for (size_t index = 1; index < tokens.size(); ++index) {
+      const std::span<const Token> remainder = tokens.subspan(index);
+      const bool is_statement =
+          is_any_of(tokens[index - 1], {";", "begin", "then", "else", "loop"});
+      if (tokens[index].code == kIdentifier) add_identifier(remainder);
+      if (collects_reads()) {
+        add_token_reads(tokens[index]);
+      } else if (tokens[index].code == kString) {
+        add_dynamic_command(tokens[index].text);
+      } else if (is_statement) {
+        add_set_command(remainder);
       }
     }
   }
-}
 
-// Adds the reads of `tree` to `settings`. Returns the sources of the stable functions that it
-// calls.
-std::string collect_stable_reads(void* tree, SettingSet& settings) {
-  List* function_oids = NIL;
-  const auto add_tree = [&](void* part) {
-    List* unused_changes = NIL;
-    settings.add_tree_reads(part);
-    append_tree_calls(part, function_oids, unused_changes);
-  };
-  add_tree(tree);
-  std::string sources;
-  for (int index = 0; index < list_length(function_oids); ++index) {
-    const FunctionSource body = call_postgres([&] {
-      return read_function_source(list_nth_oid(function_oids, index), PROVOLATILE_STABLE);
-    });
-    add_tree(body.tree);
-    append_source_calls(body.source, function_oids);
-    sources += body.source;
+  // Casts, and the operators of IN, BETWEEN and LIKE, have no token.
+  void add_implicit_calls() {
+    settings_.add_groups(kBuiltinInputSettings);
+    foreach_oid(function_oid, call_postgres(list_user_casts)) add_function(function_oid);
+    for (const char* name :
+         {"=", "<>", "<", "<=", ">", ">=", "~", "!~", "~~", "!~~", "~~*", "!~~*"}) {
+      add_operator(name);
+    }
   }
-  return sources;
+
+  void add_identifier(std::span<const Token> tokens) {
+    if (tokens[0].text == (collects_reads() ? "current_setting" : "set_config")) {
+      // Unlike a computed read, a computed assignment is left to SettingGuard.
+      const std::string_view name = get_literal_argument(tokens);
+      if (collects_reads() || !name.empty()) settings_.add_name(name);
+      return;
+    }
+    const List* oids =
+        call_postgres([&] { return list_named_objects(PROCNAMEARGSNSP, tokens[0].text); });
+    foreach_oid(function_oid, oids) {
+      // A user's function of a row can be called like a column.
+      if (function_oid >= FirstNormalObjectId || get_token(tokens, 1).code == '(')
+        add_function(function_oid);
+    }
+  }
+
+  void add_token_reads(const Token& token) {
+    if (token.code == kUnicodeIdentifier || is_any_of(token, {"execute", "show"}))
+      add_unknown_code();
+    if (token.code == kOperator || token.code < kIdentifier) add_operator(token.text);
+    if (token.code != kIdentifier) return;
+    const List* oids = call_postgres([&] { return list_named_objects(RELNAMENSP, token.text); });
+    foreach_oid(relation_oid, oids) add_relation(relation_oid);
+  }
+
+  void add_operator(const std::string& name) {
+    const List* oids = call_postgres([&] { return list_named_objects(OPERNAMENSP, name); });
+    foreach_oid(operator_oid, oids) {
+      if (operator_oid < FirstNormalObjectId) continue;
+      add_function(call_postgres([&] { return get_opcode(operator_oid); }));
+    }
+  }
+
+  void add_relation(Oid relation_oid) {
+    if (relation_oid != InvalidOid &&
+        call_postgres([&] { return may_scan_run_code(relation_oid); })) {
+      add_unknown_code();
+    }
+  }
+
+  // `text` may be only the start of an argument of EXECUTE, which the lexer would refuse.
+  void add_dynamic_command(std::string_view text) {
+    std::vector<Token> words;
+    for (const std::string_view word : absl::StrSplit(text, absl::ByAnyChar(" =;"))) {
+      words.push_back({kIdentifier, absl::AsciiStrToLower(word)});
+    }
+    if (words.size() > 1) add_set_command(words);
+  }
+
+  void add_set_command(std::span<const Token> tokens) {
+    if (!is_any_of(tokens[0], {"set", "reset"})) return;
+    size_t index = is_any_of(get_token(tokens, 1), {"local", "session"}) ? 2 : 1;
+    std::string name = get_token(tokens, index).text;
+    for (; get_token(tokens, index + 1).code == '.'; index += 2) {
+      name += "." + get_token(tokens, index + 2).text;
+    }
+    // Any other word is a placeholder of format(), or a keyword as in SET TIME ZONE and RESET ALL.
+    const bool is_name =
+        name.find('.') != std::string::npos
+            ? name.find('%') == std::string::npos && !name.ends_with('.')
+            : call_postgres([&] { return GetConfigOption(name.c_str(), true, false); }) != nullptr;
+    settings_.add_name(is_name ? name : "");
+  }
+
+  const Volatility volatility_;
+  SettingSet settings_;
+  absl::flat_hash_set<Oid> visited_function_oids_;
+  std::vector<Oid> pending_function_oids_;
+  bool is_in_body_ = false;
+  bool has_implicit_calls_ = false;
+};
+
+SettingSet collect_tree_settings(void* tree, Volatility volatility) {
+  SettingCollector collector(volatility);
+  collector.add_tree(tree);
+  return collector.collect_settings();
 }
 
 }  // namespace
 
+SettingSet find_node_reads(Node* node) {
+  SettingCollector collector(Volatility::kStable);
+  collector.add_node(node);
+  return collector.collect_settings();
+}
+
 List* list_changed_settings(Query* statement) {
-  List* settings = NIL;
-  List* function_oids = NIL;
-  append_tree_calls(statement, function_oids, settings);
-  for (int index = 0; index < list_length(function_oids); ++index) {
-    const Oid function_oid = list_nth_oid(function_oids, index);
-    const FunctionSource body =
-        call_postgres([&] { return read_function_source(function_oid, PROVOLATILE_VOLATILE); });
-    append_tree_calls(body.tree, function_oids, settings);
-    append_source_calls(body.source, function_oids);
-    append_source_settings(body.source, settings);
+  const SettingSet settings = collect_tree_settings(statement, Volatility::kVolatile);
+  List* names = NIL;
+  for (const std::string& name :
+       settings.has_all() ? std::vector<std::string>(1) : settings.list_names()) {
+    names = call_postgres([&] { return lappend(names, makeString(pstrdup(name.c_str()))); });
   }
-  return settings;
+  return names;
 }
 
 bool reads_any_setting(void* tree, const List* changed_settings) {
-  if (changed_settings == NIL) return false;
-  return call_cpp([&] {
-    SettingSet settings;
-    const std::string sources = collect_stable_reads(tree, settings);
-    foreach_node(String, setting, changed_settings) {
-      const std::string_view name = setting->sval;
-      if (name.empty() ? !settings.is_empty()
-                       : settings.has_setting(name) || absl::StrContainsIgnoreCase(sources, name)) {
-        return true;
-      }
-    }
-    return false;
-  });
+  return changed_settings != NIL && call_cpp([&] {
+           const SettingSet settings = collect_tree_settings(tree, Volatility::kStable);
+           foreach_node(String, name, changed_settings) {
+             if (*name->sval == '\0' ? !settings.is_empty() : settings.has_setting(name->sval))
+               return true;
+           }
+           return false;
+         });
 }
 
 }  // namespace mpp

@@ -1,12 +1,20 @@
 #pragma once
 
-#include "coordinator/query/analysis/postgres_tree.h"
+// Refines the `read_settings` and `assigned_settings` of FunctionProperties with the bodies of SQL
+// and PL/pgSQL functions.
+
+#include "coordinator/query/analysis/function_properties.h"
 
 namespace mpp {
 
-// Returns a String for each setting that `statement` may change between two of its rows: by
-// set_config(), or by a volatile function whose source has such a call, SET
-// or RESET. An empty name stands for any setting. Throws PostgresError.
+// Does not examine the children of `node`. A stable function reads all settings if it is in another
+// language, or has dynamic SQL, a computed setting name, a volatile call with an effect, a view or
+// a table with row security. Throws PostgresError.
+SettingSet find_node_reads(Node* node);
+
+// Returns a String for each setting that `statement` or one of its volatile functions is seen to
+// assign. An empty name stands for any setting. SettingGuard detects all other changes at run time.
+// Throws PostgresError.
 List* list_changed_settings(Query* statement);
 
 // Returns whether `tree` may read one of `changed_settings`. C-style code.

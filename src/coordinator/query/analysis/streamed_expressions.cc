@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "coordinator/query/analysis/function_properties.h"
+
 extern "C" {
 #include "access/sysattr.h"
 #include "access/table.h"

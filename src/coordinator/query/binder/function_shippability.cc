@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include "coordinator/query/analysis/function_properties.h"
 #include "postgres/time_zone_data.h"
 
 extern "C" {
@@ -36,15 +37,6 @@ constexpr Oid kPortableTypes[] = {
 constexpr Oid kDateTimeTypes[] = {DATEOID,        TIMEOID,      TIMETZOID,  TIMESTAMPOID,
                                   TIMESTAMPTZOID, DATERANGEOID, TSRANGEOID, TSTZRANGEOID};
 
-// Stable functions that read only forwarded settings, if all types involved are portable. Those
-// that parse dates are absent, because "now" and "today" read the start time of the transaction.
-constexpr std::string_view kPortableStablePrefixes[] = {
-    "timestamp",      "date_",          "extract_",     "interval_",     "to_date",
-    "to_timestamp",   "make_timestamp", "numeric_to_",  "int4_to_char",  "int8_to_char",
-    "float4_to_char", "float8_to_char", "text_concat",  "text_format",   "to_json",
-    "row_to_json",    "json_build_",    "jsonb_build_", "array_to_text", "cash_numeric",
-    "numeric_cash"};
-
 // Functions of these types read the database's locale, although they have no input collation.
 constexpr Oid kLocaleDependentTypes[] = {JSONBOID, JSONPATHOID, TSVECTOROID, TSQUERYOID};
 
@@ -54,9 +46,6 @@ constexpr std::string_view kLocaleIndependentPrefixes[] = {
     "jsonb_each",    "jsonb_eq",      "jsonb_float",  "jsonb_in",     "jsonb_ne",
     "jsonb_numeric", "jsonb_object_", "jsonb_out",    "jsonb_typeof", "to_json"};
 
-constexpr std::string_view kRandomValueFunctions[] = {
-    "drandom", "drandom_normal", "int4random", "int8random", "numeric_random", "gen_random_uuid"};
-
 bool contains_type(std::span<const Oid> type_oids, Oid type_oid) {
   if (std::ranges::count(type_oids, type_oid) > 0) return true;
   return std::ranges::count(type_oids, call_postgres([&] { return get_element_type(type_oid); })) >
@@ -65,15 +54,6 @@ bool contains_type(std::span<const Oid> type_oids, Oid type_oid) {
 
 bool has_prefix(std::string_view symbol, std::span<const std::string_view> prefixes) {
   return std::ranges::any_of(prefixes, [&](auto prefix) { return symbol.starts_with(prefix); });
-}
-
-bool is_portable_function(Oid function_oid, void* /*context*/) {
-  // Built-in functions that are written in SQL have no symbol; they need a snapshot and a catalog.
-  const std::string_view symbol = get_builtin_symbol(function_oid);
-  if (symbol.empty()) return false;
-  const char volatility = func_volatile(function_oid);
-  return volatility == PROVOLATILE_IMMUTABLE ||
-         (volatility == PROVOLATILE_STABLE && has_prefix(symbol, kPortableStablePrefixes));
 }
 
 struct DatabaseLocale {
@@ -187,6 +167,7 @@ bool is_portable_node(Node* node) {
     case T_CaseWhen:
       return true;
     case T_CoerceViaIO:
+      // The inputs "now" and "today" read the start time of the transaction.
       return contains_type(kPortableTypes, as<CoerceViaIO>(node)->resulttype) &&
              !contains_type(kDateTimeTypes, as<CoerceViaIO>(node)->resulttype);
     case T_RowCompareExpr:
@@ -219,14 +200,13 @@ bool is_portable_node(Node* node) {
     default:
       return false;
   }
-  const auto is_not_portable = [](Oid oid, void*) { return !is_portable_function(oid, nullptr); };
   // The columns of a built-in function's record, as of jsonb_each(), have portable types.
   const bool is_record_set = is_set_function(node) && exprType(node) == RECORDOID;
   return (is_record_set || contains_type(kPortableTypes, exprType(node))) &&
          is_portable_collation(exprInputCollation(node)) &&
          (get_database_locale().matches_nodes || !reads_database_locale(node)) &&
          call_postgres([&] { return has_builtin_operator_classes(node); }) &&
-         !call_postgres([&] { return check_functions_in_node(node, is_not_portable, nullptr); });
+         analyze_node(node).is_shippable;
 }
 
 bool has_bytewise_equality(Oid collation_oid) {
@@ -325,24 +305,6 @@ CallRequirements find_call_requirements(Node* expression) {
   CallRequirements requirements;
   add_time_zone_requirements(expression, requirements);
   return requirements;
-}
-
-const char* find_side_effect(Node* expression) {
-  const char* name = nullptr;
-  const auto has_side_effect = [](Oid function_oid, void* result) {
-    if (func_volatile(function_oid) != PROVOLATILE_VOLATILE ||
-        std::ranges::count(kRandomValueFunctions, get_builtin_symbol(function_oid)) > 0) {
-      return false;
-    }
-    *static_cast<const char**>(result) = get_func_name(function_oid);
-    return true;
-  };
-  has_descendant(expression, [&](Node* node, Index) {
-    if (IsA(node, NextValueExpr)) name = "nextval";
-    return name != nullptr ||
-           call_postgres([&] { return check_functions_in_node(node, has_side_effect, &name); });
-  });
-  return name;
 }
 
 }  // namespace mpp

@@ -45,7 +45,4 @@ bool is_portable_node(Node* node);
 CallRequirements find_call_requirements(Node* expression);
 void add_time_zone_requirements(Node* expression, CallRequirements& requirements);
 
-// Returns the name of a volatile function in `expression` that may have a side effect, or null.
-const char* find_side_effect(Node* expression);
-
 }  // namespace mpp

@@ -7,6 +7,8 @@
 #include <functional>
 #include <vector>
 
+#include "coordinator/query/analysis/function_properties.h"
+
 extern "C" {
 #include "access/htup_details.h"
 #include "executor/executor.h"

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/rescans.h"
@@ -16,12 +17,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-SettingValues read_all_settings() {
-  SettingSet settings;
-  settings.add_all();
-  return SettingValues(settings);
-}
 
 // The value of a PARAM_EXEC is valid only while the executor is at the row that has set it.
 bool has_executor_parameter(Node* expression) {
@@ -68,13 +63,10 @@ bool SettingGuard::find_dependencies(ExpressionSource add_expressions) {
 
 void SettingGuard::add_dependencies(Node* node, Dependencies& dependencies) {
   if (node == nullptr || IsA(node, Var) || IsA(node, Const)) return;
-  if (calls_mutable_user_function(node)) {
-    if (is_foldable(node) && !has_executor_parameter(node)) {
-      return dependencies.constants.push_back({node});
-    }
-    dependencies.settings.add_all();
+  if (calls_mutable_user_function(node) && is_foldable(node) && !has_executor_parameter(node)) {
+    return dependencies.constants.push_back({node});
   }
-  dependencies.settings.add_node_reads(node);
+  dependencies.settings.add_settings(find_node_reads(node));
   has_child(node, [&](Node* child) {
     add_dependencies(child, dependencies);
     return false;
@@ -91,7 +83,7 @@ void SettingGuard::store_values(Dependencies& dependencies) const {
   for (OpaqueConstant& constant : dependencies.constants) {
     constant.value = try_evaluate(constant.expression);
   }
-  dependencies.all_values = read_all_settings();
+  dependencies.all_values = SettingValues(SettingSet(kAllSettings));
 }
 
 void SettingGuard::compare_values(Dependencies& dependencies) const {
@@ -106,7 +98,7 @@ void SettingGuard::compare_values(Dependencies& dependencies) const {
     const Node* value = try_evaluate(constant.expression);
     if (!call_postgres([&] { return equal(value, constant.value); })) report_change(name);
   }
-  dependencies.all_values = read_all_settings();
+  dependencies.all_values = SettingValues(SettingSet(kAllSettings));
 }
 
 Node* SettingGuard::try_evaluate(Node* expression) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/query/analysis/setting_set.h"
+#include "postgres/error_boundary.h"
 
 struct config_generic;
 

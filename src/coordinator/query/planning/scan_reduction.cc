@@ -1,6 +1,7 @@
 #include "coordinator/query/planning/scan_reduction.h"
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"

@@ -1,0 +1,55 @@
+#include "coordinator/query/analysis/builtin_functions.h"
+
+#include <absl/strings/str_split.h>
+
+namespace mpp {
+namespace {
+
+using enum BuiltinFunction::Kind;
+
+constexpr BuiltinFunction kBuiltinFunctions[] = {
+    {"date_in date_out timestamp_in timestamp_out timestamptz_in timestamptz_out timestamp_to_char "
+     "timestamptz_to_char interval_ to_date to_timestamp numeric_to_ int4_to_char int8_to_char "
+     "float4_to_char float8_to_char cash_numeric numeric_cash",
+     kShippable, kFormatSettings},
+    {"timestamp date_ extract_ make_timestamp", kShippable, kTimeZoneSettings},
+    {"text_concat text_format to_json row_to_json json_build_ jsonb_build_ array_to_text",
+     kShippable, kBuiltinInputSettings},
+    {"now statement_timestamp current_database pgsql_version pg_backend_pid pg_current_xact_id "
+     "pg_typeof pg_column_size pg_trigger_depth inet_ system_user",
+     kOther, kNoSettings},
+    {"age overlaps time_timetz timetz_at_local timetz_zone in_range_ generate_series_ jsonb_path_",
+     kOther, kTimeZoneSettings},
+    {"time_in timetz_in cash_ int4_cash int8_cash xml_ texttoxml to_ts plainto_ts phraseto_ts "
+     "websearch_to_ts ts_headline ts_match_",
+     kOther, kFormatSettings},
+    {"current_user session_user pg_has_role", kOther, kRoleSettings},
+    {"any textanycat quote_ array_ enum_ record_ range_ multirange_ json aggregate_dummy reg "
+     "to_reg text_regclass format_type has_ current_schema pg_convert length_in_encoding",
+     kOther, kBuiltinInputSettings},
+    {"table_to_xml schema_to_xml database_to_xml", kRunsQuery},
+    {"drandom int4random int8random numeric_random gen_random_uuid", kRandomValue},
+    {"clock_timestamp uuidv7", kClockValue},
+    {"nextval", kSequenceValue},
+    {"pg_backup_ pg_blocking_pids pg_cancel_backend pg_control_ pg_current_logfile pg_current_wal_ "
+     "pg_database_size pg_drop_replication_slot pg_get_aios pg_get_backend_memory_contexts "
+     "pg_get_loaded_modules pg_get_multixact_members pg_get_shmem_ pg_get_wait_events pg_get_wal_ "
+     "pg_is_ pg_last_wal_ pg_last_xact_replay_timestamp pg_lock_status pg_log_ "
+     "pg_logical_emit_message pg_ls_ pg_promote pg_read_ pg_reload_conf pg_rotate_logfile pg_show_ "
+     "pg_sleep pg_stat_ pg_switch_wal pg_terminate_backend pg_wal_replay_ set_config "
+     "show_all_file_settings",
+     kServerState},
+};
+
+}  // namespace
+
+BuiltinFunction find_builtin_function(std::string_view symbol) {
+  for (const BuiltinFunction& entry : kBuiltinFunctions) {
+    for (const std::string_view prefix : absl::StrSplit(entry.prefixes, ' ')) {
+      if (symbol.starts_with(prefix)) return entry;
+    }
+  }
+  return {};
+}
+
+}  // namespace mpp

@@ -1,0 +1,219 @@
+#include "coordinator/query/analysis/function_properties.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "coordinator/query/analysis/builtin_functions.h"
+
+extern "C" {
+#include "access/htup_details.h"
+#include "catalog/pg_language_d.h"
+#include "catalog/pg_proc.h"
+#include "optimizer/optimizer.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+#include "utils/typcache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Like scalar operations, these nodes run no code but the functions of visit_node_functions().
+constexpr NodeTag kQueryStructureTags[] = {T_Aggref,
+                                           T_AlternativeSubPlan,
+                                           T_CTECycleClause,
+                                           T_CTESearchClause,
+                                           T_CoerceToDomainValue,
+                                           T_CommonTableExpr,
+                                           T_CurrentOfExpr,
+                                           T_FromExpr,
+                                           T_GroupingFunc,
+                                           T_InferenceElem,
+                                           T_JoinExpr,
+                                           T_MergeAction,
+                                           T_MergeSupportFunc,
+                                           T_OnConflictExpr,
+                                           T_Param,
+                                           T_PlaceHolderVar,
+                                           T_Query,
+                                           T_RangeTblEntry,
+                                           T_RangeTblFunction,
+                                           T_RangeTblRef,
+                                           T_ReturningExpr,
+                                           T_SetOperationStmt,
+                                           T_SetToDefault,
+                                           T_SortGroupClause,
+                                           T_SubLink,
+                                           T_SubPlan,
+                                           T_TableSampleClause,
+                                           T_TargetEntry,
+                                           T_Var,
+                                           T_WindowClause,
+                                           T_WindowFunc,
+                                           T_WindowFuncRunCondition,
+                                           T_WithCheckOption};
+
+// The functions down to list_domain_checks() are C-style code. The compiled volatile functions that
+// run queries are marked as parallel unsafe.
+bool may_volatile_function_run_query(Oid function_oid) {
+  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
+  if (!HeapTupleIsValid(tuple)) return true;
+  const auto* function = as<FormData_pg_proc>(GETSTRUCT(tuple));
+  const bool is_compiled =
+      function->prolang == INTERNALlanguageId || function->prolang == ClanguageId;
+  const bool result = !is_compiled || function->proparallel == PROPARALLEL_UNSAFE;
+  ReleaseSysCache(tuple);
+  return result;
+}
+
+// Returns an empty string unless the first argument of `call` is a constant.
+const char* get_setting_name(const FuncExpr& call) {
+  const auto* name = as<Const>(linitial(call.args));
+  return IsA(name, Const) && !name->constisnull ? TextDatumGetCString(name->constvalue) : "";
+}
+
+List* list_domain_checks(Oid domain_oid) {
+  // The memory context's reset callback reads the reference.
+  auto* reference = palloc_object(DomainConstraintRef);
+  InitDomainConstraintRef(domain_oid, reference, CurrentMemoryContext, false);
+  List* checks = NIL;
+  foreach_node(DomainConstraintState, constraint, reference->constraints) {
+    if (constraint->check_expr != nullptr) checks = lappend(checks, constraint->check_expr);
+  }
+  return checks;
+}
+
+BuiltinFunction get_builtin_entry(Oid function_oid) {
+  static absl::flat_hash_map<Oid, BuiltinFunction> entries;
+  if (!entries.contains(function_oid)) {
+    std::string_view symbol = get_builtin_symbol(function_oid);
+    if (symbol.empty()) symbol = call_postgres([&] { return get_func_name(function_oid); });
+    entries[function_oid] = find_builtin_function(symbol);
+  }
+  return entries[function_oid];
+}
+
+void add_setting_argument(const FuncExpr& call, FunctionProperties& properties) {
+  const bool is_read =
+      call.funcid == F_CURRENT_SETTING_TEXT || call.funcid == F_CURRENT_SETTING_TEXT_BOOL;
+  if (!is_read && call.funcid != F_SET_CONFIG) return;
+  SettingSet& settings = is_read ? properties.read_settings : properties.assigned_settings;
+  settings = SettingSet();
+  settings.add_name(call_postgres([&] { return get_setting_name(call); }));
+}
+
+SettingGroups get_read_settings(const SQLValueFunction& function) {
+  // The date and time functions precede the others in that enumeration.
+  if (function.op <= SVFOP_LOCALTIMESTAMP_N) return kTimeZoneSettings;
+  return function.op == SVFOP_CURRENT_SCHEMA ? kBuiltinInputSettings : kRoleSettings;
+}
+
+}  // namespace
+
+void FunctionProperties::add_properties(const FunctionProperties& other) {
+  volatility = std::max(volatility, other.volatility);
+  effect = std::max(effect, other.effect);
+  if (ordered_function_oid == InvalidOid) ordered_function_oid = other.ordered_function_oid;
+  is_user_defined |= other.is_user_defined;
+  may_run_query |= other.may_run_query;
+  reads_volatile_data |= other.reads_volatile_data;
+  is_shippable &= other.is_shippable;
+  read_settings.add_settings(other.read_settings);
+  assigned_settings.add_settings(other.assigned_settings);
+}
+
+FunctionProperties analyze_function(Oid function_oid) {
+  using enum BuiltinFunction::Kind;
+  // Built-in functions that are written in SQL have no symbol; they need a snapshot and a catalog.
+  FunctionProperties properties{.is_user_defined = function_oid >= FirstNormalObjectId,
+                                .is_shippable = !get_builtin_symbol(function_oid).empty()};
+  const char volatility = call_postgres([&] { return func_volatile(function_oid); });
+  if (volatility == PROVOLATILE_IMMUTABLE) return properties;
+  const BuiltinFunction entry =
+      properties.is_user_defined ? BuiltinFunction() : get_builtin_entry(function_oid);
+  if (volatility == PROVOLATILE_STABLE) {
+    properties.volatility = Volatility::kStable;
+    properties.may_run_query = properties.is_user_defined || entry.kind == kRunsQuery;
+    properties.is_shippable &= entry.kind == kShippable;
+    properties.read_settings.add_groups(entry.read_settings);
+    return properties;
+  }
+  properties.volatility = Volatility::kVolatile;
+  properties.is_shippable = false;
+  if (entry.kind != kRandomValue) properties.ordered_function_oid = function_oid;
+  if (entry.kind == kRandomValue || entry.kind == kClockValue) return properties;
+  properties.effect = entry.kind == kSequenceValue ? Effect::kSequence : Effect::kAny;
+  properties.reads_volatile_data = entry.kind != kServerState;
+  properties.may_run_query = entry.kind != kSequenceValue && call_postgres([&] {
+                               return may_volatile_function_run_query(function_oid);
+                             });
+  return properties;
+}
+
+FunctionProperties analyze_node(Node* node) {
+  FunctionProperties properties;
+  if (IsA(node, Var) || IsA(node, Const) || IsA(node, List)) return properties;
+  visit_node_functions(
+      node, [&](Oid function_oid) { properties.add_properties(analyze_function(function_oid)); });
+  const auto add_stable_reads = [&](SettingGroups groups) {
+    properties.add_properties({.volatility = Volatility::kStable,
+                               .is_shippable = false,
+                               .read_settings = SettingSet(groups)});
+  };
+  switch (nodeTag(node)) {
+    case T_FuncExpr:
+      add_setting_argument(*as<FuncExpr>(node), properties);
+      break;
+    case T_SQLValueFunction:
+      add_stable_reads(get_read_settings(*as<SQLValueFunction>(node)));
+      break;
+    case T_JsonConstructorExpr:
+    case T_JsonExpr:
+    case T_TableFunc:
+    case T_XmlExpr:
+      add_stable_reads(kBuiltinInputSettings);
+      break;
+    case T_CoerceToDomain:
+      properties.effect = analyze_expression(call_postgres([&] {
+                            check_stack_depth();
+                            return list_domain_checks(as<CoerceToDomain>(node)->resulttype);
+                          })).effect;
+      break;
+    case T_NextValueExpr:
+      return analyze_function(F_NEXTVAL);
+    default:
+      if (is_scalar_operation(node) || std::ranges::count(kQueryStructureTags, nodeTag(node)) > 0)
+        break;
+      // An unknown node counts as a function that runs an arbitrary query.
+      properties = analyze_function(F_QUERY_TO_XML);
+      properties.read_settings.add_groups(kAllSettings);
+  }
+  return properties;
+}
+
+FunctionProperties analyze_expression(void* tree) {
+  FunctionProperties properties;
+  visit_descendants(tree,
+                    [&](Node* node, Index) { properties.add_properties(analyze_node(node)); });
+  return properties;
+}
+
+bool is_volatile_expression(void* tree) {
+  return call_cpp([&] { return analyze_expression(tree).is_volatile(); });
+}
+
+bool calls_mutable_user_function(Node* node) {
+  const FunctionProperties properties = analyze_node(node);
+  return properties.is_user_defined && properties.is_mutable();
+}
+
+const char* find_side_effect(void* tree) {
+  const Oid function_oid = analyze_expression(tree).ordered_function_oid;
+  if (function_oid == InvalidOid) return nullptr;
+  return call_postgres([&] { return get_func_name(function_oid); });
+}
+
+}  // namespace mpp
