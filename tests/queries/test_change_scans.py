@@ -140,7 +140,7 @@ def test_changes_are_a_source_of_writes(session):
 
 def test_view_of_changes_in_a_subquery_of_a_heap_delete(session):
     session.execute(f"""
-        CREATE VIEW item_changes AS SELECT * FROM {CHANGES};
+        CREATE VIEW item_changes AS SELECT * FROM {CHANGES} ORDER BY sign;
         CREATE TABLE marks USING heap AS SELECT id FROM items""")
     assert fetch_rows(
         session,
