@@ -224,8 +224,8 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
                       : lock_matching_members(parent, conjuncts);
   };
   // The analysis must cover every execution, so it prunes by immutable values only. They include
-  // the parameters of a custom plan. A deleted row need not fit its partition's current bounds.
-  Node* filter = is_change_scan(*entry) ? nullptr : copy_restrictions(scope.query, index);
+  // the parameters of a custom plan.
+  Node* filter = copy_restrictions(scope.query, index);
   List* restrictions = is_analyzing()
                            ? folder_.simplify_predicate(substitute_planned_parameters(filter))
                            : folder_.fold_predicate(filter);

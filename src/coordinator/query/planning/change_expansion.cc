@@ -114,6 +114,7 @@ List* make_targets(Oid row_type_oid, std::optional<List*> fields) {
 
 // A deleted row may violate today's keys, constraints and partition bounds. OFFSET 0 keeps
 // PostgreSQL's planner from applying those to the enclosing query, and COALESCE to the policies.
+// The binder prunes no partitions either, because `query` has no WHERE clause.
 void hide_constraints(Query* query) {
   query->limitOffset = make_zero_offset();
   const List* policies = linitial_node(RangeTblEntry, query->rtable)->securityQuals;
