@@ -9,6 +9,18 @@ const ReplicaLocation* Shard::find_replica(NodeIndex node_index) const {
   return replica == replicas.end() ? nullptr : &*replica;
 }
 
+const RemovedReplica* Shard::find_removed_replica(NodeIndex node_index) const {
+  const auto removed = std::ranges::find_if(removed_replicas, [&](const RemovedReplica& replica) {
+    return replica.location.node_index == node_index;
+  });
+  return removed == removed_replicas.end() ? nullptr : &*removed;
+}
+
+const RemovedReplica* Shard::find_current_removed_replica() const {
+  const auto removed = std::ranges::find_if(removed_replicas, &RemovedReplica::is_current);
+  return removed == removed_replicas.end() ? nullptr : &*removed;
+}
+
 const Shard* ShardMap::find_shard(ShardId shard_id) const {
   if (shard_id == kReplicatedShardId) return &replicated_shard;
   // Until the first split, a shard's id is its position.

@@ -9,6 +9,18 @@
 
 namespace mpp {
 
+// A formerly listed replica whose files its node keeps.
+struct RemovedReplica {
+  ReplicaLocation location;
+  // A PostgreSQL timestamp that precedes the first commit that the replica lacks. While it is 0, no
+  // transaction that has written the shard may commit.
+  int64_t stale_since = 0;
+
+  // Returns whether the replica still has every acknowledged commit.
+  [[nodiscard]] bool is_current() const { return stale_since == 0; }
+  bool operator==(const RemovedReplica&) const = default;
+};
+
 struct Shard {
   ShardId id = kInvalidShardId;
   BucketRange buckets;
@@ -16,6 +28,11 @@ struct Shard {
   uint32_t leader_epoch = 1;
   // The replicas that have every acknowledged commit. Never empty; the first is the leader.
   std::vector<ReplicaLocation> replicas;
+  // At most one for each node without a listed replica. Releases before 0.3.0 recorded none.
+  std::vector<RemovedReplica> removed_replicas;
+  // The map version at which a data loss was last accepted, or 0. In a replica with a lower id, the
+  // same row ids may name other rows.
+  ReplicaId min_replica_id = 0;
 
   [[nodiscard]] NodeIndex get_leader_node() const { return replicas.front().node_index; }
   [[nodiscard]] ShardReplica get_leader_replica() const {
@@ -26,6 +43,12 @@ struct Shard {
   }
   // Returns null if the node has no listed replica.
   [[nodiscard]] const ReplicaLocation* find_replica(NodeIndex node_index) const;
+  [[nodiscard]] const RemovedReplica* find_removed_replica(NodeIndex node_index) const;
+  // Returns a replica that must be marked as stale before the shard's next commit, or null.
+  [[nodiscard]] const RemovedReplica* find_current_removed_replica() const;
+  // Returns whether a data loss was accepted, and the recovery is unfinished. The listed replica
+  // then does not exist, and only names the node that will have the shard.
+  [[nodiscard]] bool is_fenced() const { return replicas.front().replica_id == min_replica_id; }
   bool operator==(const Shard&) const = default;
 };
 

@@ -79,6 +79,15 @@ struct CopyReplica {
   uint64_t copy_count = 0;
 };
 
+// Turns the node's own replica of a lost shard, even an incomplete one, into `replica`, after its
+// prepared transactions are settled. Has the precondition of CopyReplica::is_last_round.
+struct RecoverReplica {
+  ShardReplica replica;
+  // The request fails unless the node's replica has this id. With 0, the node must have no replica
+  // of the shard, and creates an empty one.
+  ReplicaId source_replica_id = 0;
+};
+
 struct SplitPart {
   ShardReplica replica;
   BucketRange buckets;
@@ -120,7 +129,7 @@ struct UpgradeStorages {
   std::vector<StorageDistribution> storages;
 };
 
-// Answers the three requests above, after a flush.
+// Answers the four requests above, after a flush.
 struct ReplicaBuildReply {
   // The size of the segments that this round has fetched or written.
   uint64_t byte_count = 0;

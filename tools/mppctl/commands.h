@@ -38,6 +38,7 @@ struct Options {
   bool is_restoring = false;
   // Lets a coordinator or a standby go on alone without a majority of the data nodes.
   bool is_forced = false;
+  bool accepts_data_loss = false;
   bool is_immediate = false;
   bool is_json = false;
 
@@ -73,6 +74,7 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
 void start_cluster(const Options& options);
 void stop_cluster(const Options& options);
 void rebalance_cluster(const Options& options);
+void recover_shards(const Options& options);
 void resize_cluster(const Options& options);
 void print_status(const Options& options);
 void promote_standby(const Options& options);

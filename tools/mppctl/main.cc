@@ -91,6 +91,16 @@ void add_commands(CLI::App& application, Options& options) {
       ->check(CLI::Range(1, mpp::kMaxNodeCount))
       ->excludes("--config");
   resize->remove_option(resize->get_option("--node"));
+  CLI::App* recover = add_cluster_command(
+      application, "recover-shard", "Show the lost shards, or continue with their best copies",
+      recover_shards, options);
+  recover->add_flag("--accept-data-loss", options.accepts_data_loss,
+                    "Permanently discard the commits that those copies lack");
+  recover
+      ->add_flag("--force", options.is_forced,
+                 "Empty a shard even if a node that is down may have its only copy")
+      ->needs("--accept-data-loss");
+  recover->remove_option(recover->get_option("--node"));
   CLI::App* promote =
       add_cluster_command(application, "promote", "Make this machine's standby the coordinator",
                           promote_standby, options);
@@ -107,7 +117,8 @@ void add_commands(CLI::App& application, Options& options) {
     command->add_flag("--force", options.is_forced,
                       "Go on without the votes of most data nodes; the partner must stay down");
   }
-  for (CLI::App* command : {start, restore, stop, rebalance, resize, promote, detach, attach}) {
+  for (CLI::App* command :
+       {start, restore, stop, rebalance, resize, recover, promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))
         ->capture_default_str();

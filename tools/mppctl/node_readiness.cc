@@ -26,7 +26,7 @@ constexpr char kCatchUpQuery[] = R"(
     SELECT name FROM started
     WHERE (state = 'up' AND free_disk_bytes IS NULL)
        OR (free_disk_bytes IS DISTINCT FROM 0 AND name IN (
-           SELECT node FROM mpp.shards WHERE state IN ('stale', 'copying') AND shard IN (
+           SELECT node FROM mpp.shards WHERE state = 'copying' OR state = 'stale' AND shard IN (
                SELECT shard FROM mpp.shards JOIN mpp.nodes ON name = node
                WHERE is_leader AND nodes.state = 'up'))))";
 
@@ -108,7 +108,10 @@ class NodeWait {
         }
       }
       if (is_refused && Clock::now() >= refusal_deadline)
-        throw_error("the coordinator is running, but cannot use all nodes:{}", problems);
+        throw_error(
+            "the coordinator is running, but cannot use all nodes:{}\nIf a data node has lost its "
+            "disk, run \"mppctl recover-shard\".",
+            problems);
       return problems.empty();
     };
     if (!wait_until(are_all_up, deadline_)) {

@@ -14,7 +14,8 @@ namespace mpp {
 // Durations, and times since the start of the controller.
 using ControlTime = std::chrono::milliseconds;
 
-using ReplicaRequest = std::variant<ListReplicas, CopyReplica, SplitReplica, DropReplica>;
+using ReplicaRequest =
+    std::variant<ListReplicas, CopyReplica, SplitReplica, DropReplica, RecoverReplica>;
 // std::monostate answers DropReplica.
 using ReplicaReply = std::variant<std::monostate, ErrorInfo, ListReplicasReply, ReplicaBuildReply>;
 
@@ -28,6 +29,8 @@ struct NodeConnection {
   bool has_timed_out = false;
   // The node is connected, but its disk is empty, old or foreign.
   bool has_invalid_disk = false;
+  // With `has_invalid_disk`: no coordinator has ever activated that disk.
+  bool has_empty_disk = false;
   // An operator is about to stop the node.
   bool is_stopping = false;
   // The round trip of the latest request that needed a flush, or its age if that is longer.

@@ -36,6 +36,42 @@ struct NodeSummary {
   bool has_replaceable_replica = false;
 };
 
+// What a node has of a lost shard, from the worst to the best.
+enum class RecoverySource : uint8_t {
+  kNone,
+  // A replica on an old copy of the node's disk, or from before an accepted data loss.
+  kOldDisk,
+  // A removed replica that may lack commits.
+  kStaleReplica,
+  // A removed replica that has every acknowledged commit.
+  kCurrentReplica,
+};
+
+enum class RecoveryState : uint8_t {
+  // Most nodes are down, so no listed replica may be removed.
+  kNeedsQuorum,
+  // The delay for removing a listed replica has not passed, or a node's report is outstanding.
+  kWaiting,
+  // The recovery may lose commits, so an operator must accept it.
+  kNeedsAcceptance,
+  kRecovering,
+};
+
+// A shard without an available listed replica, and the plan for its recovery.
+struct LostShard {
+  ShardId shard_id = kInvalidShardId;
+  RecoveryState state = RecoveryState::kNeedsQuorum;
+  // The node that has `source`, and gets the new replica.
+  NodeIndex node_index = 0;
+  RecoverySource source = RecoverySource::kNone;
+  // RemovedReplica::stale_since of a kStaleReplica; 0 if the time is unknown.
+  int64_t stale_since = 0;
+  // The nodes that may have another copy, but do not answer.
+  std::vector<NodeIndex> down_nodes;
+
+  bool operator==(const LostShard&) const = default;
+};
+
 struct ControlSummary {
   std::vector<ReplicaSummary> replicas;
   // By node index.
@@ -45,6 +81,7 @@ struct ControlSummary {
   uint32_t running_job_count = 0;
   std::string last_error;
   bool is_upgrade_pending = false;
+  std::vector<LostShard> lost_shards;
 };
 
 }  // namespace mpp

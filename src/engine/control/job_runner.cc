@@ -22,7 +22,8 @@ constexpr int kRetryDelayFactor = 3;
 constexpr ControlTime kLastRoundTimeout{2000};
 
 ShardLockKind get_lock_kind(const ShardJob& job) {
-  return job.kind == JobKind::kCopy ? ShardLockKind::kCommit : ShardLockKind::kWrite;
+  return job.kind == JobKind::kCopy || job.kind == JobKind::kRecovery ? ShardLockKind::kCommit
+                                                                      : ShardLockKind::kWrite;
 }
 
 bool involves_node(const ShardJob& job, NodeIndex node_index) {
@@ -40,6 +41,10 @@ std::string describe_shard(ShardId shard_id) {
 std::string JobRunner::describe_job(const ShardJob& job) const {
   const std::string shard = describe_shard(job.shard_id);
   if (job.kind == JobKind::kSplit) return "the split of " + shard;
+  if (job.kind == JobKind::kRecovery) {
+    return fmt::format("the recovery of {} on data node \"{}\"", shard,
+                       options_.nodes.at(job.node_index).name);
+  }
   return fmt::format("the {} of {} to data node \"{}\"",
                      job.kind == JobKind::kCopy ? "copy" : "leadership transfer", shard,
                      options_.nodes.at(job.node_index).name);
@@ -132,7 +137,8 @@ std::string JobRunner::find_abort_reason(const RunningJob& job,
   const auto is_listed = [&](ReplicaLocation source) {
     return std::ranges::count(shard->replicas, source) > 0;
   };
-  if (shard == nullptr || !std::ranges::all_of(job.sources, is_listed))
+  if (shard == nullptr || !std::ranges::all_of(job.sources, is_listed) ||
+      (job.lost_shard && *job.lost_shard != *shard))
     return "its replicas have changed";
   return {};
 }
@@ -203,6 +209,10 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
     job.unanswered_request_ids.insert(environment_.send_request(
         node_index, monitor_.get_node(node_index).connection.generation, std::move(request)));
   };
+  if (job.kind == JobKind::kRecovery && is_last_round) {
+    send_request(job.node_index,
+                 RecoverReplica{{job.shard_id, job.replica_id}, job.recovered_replica_id});
+  }
   for (const ReplicaLocation source : job.sources) {
     if (job.kind == JobKind::kCopy) {
       send_request(
@@ -260,6 +270,8 @@ void JobRunner::apply_result(const RunningJob& job) {
       return editor_.split_shard(job.shard_id, job.parts);
     case JobKind::kLeaderChange:
       return editor_.change_leader(job.shard_id, job.node_index);
+    case JobKind::kRecovery:
+      return editor_.replace_replicas(job.shard_id, {job.node_index, job.replica_id});
   }
 }
 

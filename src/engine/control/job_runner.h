@@ -10,7 +10,7 @@
 
 namespace mpp {
 
-enum class JobKind : uint8_t { kCopy, kSplit, kLeaderChange };
+enum class JobKind : uint8_t { kCopy, kSplit, kLeaderChange, kRecovery };
 
 // A change of the map that must exclude a shard's transactions for a moment.
 struct ShardJob {
@@ -28,6 +28,10 @@ struct ShardJob {
   std::vector<SplitPart> parts;
   // The shard's commits are slow anyway, so the first wait for the lock is longer.
   bool is_urgent = false;
+  // RecoverReplica::source_replica_id.
+  ReplicaId recovered_replica_id = 0;
+  // A recovery is abandoned unless the shard stays exactly like this.
+  std::optional<Shard> lost_shard;
 };
 
 // Runs jobs through the same phases: publish a map version that names the new replicas, build them

@@ -17,11 +17,43 @@ Shard& LayoutEditor::edit_shard(ShardId shard_id) {
 
 void LayoutEditor::remove_replica(ShardId shard_id, NodeIndex node_index) {
   Shard& shard = edit_shard(shard_id);
-  shard.replicas.erase(std::ranges::find(shard.replicas, node_index, &ReplicaLocation::node_index));
+  const auto replica = std::ranges::find(shard.replicas, node_index, &ReplicaLocation::node_index);
+  shard.removed_replicas.push_back({*replica});
+  shard.replicas.erase(replica);
 }
 
 void LayoutEditor::add_replica(ShardId shard_id, ReplicaLocation replica) {
   edit_shard(shard_id).replicas.push_back(replica);
+  forget_removed_replica(shard_id, replica.node_index);
+}
+
+void LayoutEditor::mark_removed_replicas_stale(ShardId shard_id, int64_t timestamp) {
+  for (RemovedReplica& removed : edit_shard(shard_id).removed_replicas) {
+    if (removed.is_current()) removed.stale_since = timestamp;
+  }
+}
+
+void LayoutEditor::forget_removed_replica(ShardId shard_id, NodeIndex node_index) {
+  std::erase_if(edit_shard(shard_id).removed_replicas, [&](const RemovedReplica& removed) {
+    return removed.location.node_index == node_index;
+  });
+}
+
+void LayoutEditor::replace_replicas(ShardId shard_id, ReplicaLocation replica) {
+  Shard& shard = edit_shard(shard_id);
+  const bool was_fenced = shard.is_fenced();
+  while (!shard.replicas.empty()) remove_replica(shard_id, shard.replicas.back().node_index);
+  if (was_fenced) shard.removed_replicas.clear();
+  add_replica(shard_id, replica);
+  ++shard.leader_epoch;
+}
+
+void LayoutEditor::fence_shard(ShardId shard_id, NodeIndex node_index) {
+  // Skips a map version, so that no job builds a replica with the listed id.
+  const ReplicaId unused_id = edit_layout().map.version + 1;
+  next_.map.version = unused_id + 1;
+  replace_replicas(shard_id, {node_index, unused_id});
+  edit_shard(shard_id).min_replica_id = unused_id;
 }
 
 void LayoutEditor::change_leader(ShardId shard_id, NodeIndex node_index) {

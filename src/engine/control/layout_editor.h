@@ -26,6 +26,15 @@ class LayoutEditor {
   // Precondition: the node has a listed replica, and is not the leader.
   void remove_replica(ShardId shard_id, NodeIndex node_index);
   void add_replica(ShardId shard_id, ReplicaLocation replica);
+  // Sets RemovedReplica::stale_since of the shard's current removed replicas to `timestamp`.
+  void mark_removed_replicas_stale(ShardId shard_id, int64_t timestamp);
+  // Erases the node's RemovedReplica, if the shard has one.
+  void forget_removed_replica(ShardId shard_id, NodeIndex node_index);
+  // Makes `replica` the leader and the only listed replica. If the shard was fenced, the removed
+  // replicas are forgotten, because they may have commits that `replica` lacks.
+  void replace_replicas(ShardId shard_id, ReplicaLocation replica);
+  // Removes all listed replicas, and makes Shard::is_fenced() true.
+  void fence_shard(ShardId shard_id, NodeIndex node_index);
   // Precondition: the node has a listed replica.
   void change_leader(ShardId shard_id, NodeIndex node_index);
   // Returns the parts with their shard ids and replica id.

@@ -47,6 +47,12 @@ bool ShardController::try_set_options(ControlOptions options) {
     layout.replaced_node_list_hashes.push_back(
         hash_node_list(std::exchange(layout.nodes, options_.nodes)));
     std::erase(layout.replaced_node_list_hashes, hash_node_list(layout.nodes));
+    for (const Shard* shard : list_shards(layout.map)) {
+      for (const RemovedReplica& removed : std::vector(shard->removed_replicas)) {
+        if (removed.location.node_index >= node_count)
+          editor_.forget_removed_replica(shard->id, removed.location.node_index);
+      }
+    }
   }
   active_nodes_.clear();
   for (NodeIndex index = 0; index < node_count; ++index) {
@@ -98,10 +104,15 @@ void ShardController::run_step(ControlTime now) {
     std::ranges::stable_sort(shards.begin() + 1, shards.end(), {},
                              [](const Shard* shard) { return shard->replicas.size(); });
     for (const Shard* shard : shards) {
+      if (const std::optional<LostShard> plan = plan_recovery(editor_.get_next(), *shard)) {
+        recovery_.start_recovery(*shard, *plan);
+        continue;
+      }
       start_split(*shard);
       start_copies(*shard);
       start_leader_change(*shard);
       remove_surplus_replicas(*shard);
+      forget_replaced_replicas(*shard);
     }
   }
   editor_.publish_changes();
@@ -140,8 +151,54 @@ void ShardController::report_missing_vote(ShardId shard_id, ReplicaLocation repl
   }
 }
 
+bool ShardController::try_mark_stale(ShardId shard_id, ReplicaLocation replica, int64_t timestamp) {
+  const Shard* shard = editor_.get_next().map.find_shard(shard_id);
+  const RemovedReplica* removed =
+      shard == nullptr ? nullptr : shard->find_removed_replica(replica.node_index);
+  if (removed == nullptr || removed->location != replica) return false;
+  // A commit on a lost shard would have no available copy, and would prevent the recovery.
+  if (removed->is_current() && !plan_recovery(editor_.get_next(), *shard))
+    editor_.mark_removed_replicas_stale(shard_id, timestamp);
+  return true;
+}
+
+void ShardController::accept_data_loss(const LostShard& plan) {
+  const Shard* shard = editor_.get_next().map.find_shard(plan.shard_id);
+  if (shard != nullptr && plan.state == RecoveryState::kNeedsAcceptance &&
+      plan_recovery(editor_.get_next(), *shard) == plan)
+    recovery_.accept_data_loss(plan);
+}
+
+std::optional<LostShard> ShardController::plan_recovery(const ClusterLayout& layout,
+                                                        const Shard& shard) const {
+  const bool is_available =
+      !shard.is_fenced() && std::ranges::any_of(shard.replicas, [&](ReplicaLocation replica) {
+        const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
+        return node.connection.is_up && !(node.is_answering() && is_missing(shard.id, replica));
+      });
+  if (is_available || is_upgrade_pending()) return std::nullopt;
+  return recovery_.plan_recovery(shard, get_targets(layout, shard));
+}
+
+// The files of those replicas are dropped only after this change is published.
+void ShardController::forget_replaced_replicas(const Shard& shard) {
+  if (shard.removed_replicas.empty() || !is_fully_replicated(editor_.get_next(), shard)) return;
+  const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
+  for (const RemovedReplica& removed : std::vector(shard.removed_replicas)) {
+    if (!contains_node(targets, removed.location.node_index))
+      editor_.forget_removed_replica(shard.id, removed.location.node_index);
+  }
+}
+
+bool ShardController::may_invalidate_replicas(NodeIndex node_index) const {
+  return !editor_.has_unpublished_changes() && jobs_.count_transfers(node_index) == 0 &&
+         std::ranges::all_of(list_shards(editor_.get_published().map), [&](const Shard* shard) {
+           return shard->is_fenced() || shard->find_replica(node_index) == nullptr;
+         });
+}
+
 bool ShardController::is_node_in_use(NodeIndex node_index) const {
-  return editor_.has_unpublished_changes() || jobs_.count_transfers(node_index) > 0 ||
+  return !may_invalidate_replicas(node_index) ||
          std::ranges::any_of(list_shards(editor_.get_published().map), [&](const Shard* shard) {
            return shard->find_replica(node_index) != nullptr;
          });
@@ -438,6 +495,8 @@ void ShardController::start_split(const Shard& shard) {
   const std::vector<BucketRange> ranges = get_split_ranges(shard);
   ShardJob job{JobKind::kSplit, shard.id, shard.get_leader_node()};
   if (ranges.empty() || !jobs_.may_start(job.kind, shard.id, job.node_index)) return;
+  // A removed replica could not recover the parts.
+  if (!shard.removed_replicas.empty()) return;
   for (const JobKind kind : {JobKind::kCopy, JobKind::kSplit, JobKind::kLeaderChange}) {
     if (jobs_.has_job(kind, shard.id)) return;
   }
@@ -459,7 +518,8 @@ bool ShardController::covers_shard(ShardId shard_id, const Shard& shard) const {
                                   shard.buckets.end <= ranges[shard_id].end);
 }
 
-// An incomplete replica may come from another history, in which the row ids had other rows.
+// An incomplete or fenced replica may come from another history, in which the row ids had other
+// rows.
 std::vector<RepairSource> ShardController::list_repair_sources(const Shard& shard,
                                                                ReplicaLocation source) const {
   std::vector<RepairSource> sources;
@@ -468,7 +528,8 @@ std::vector<RepairSource> ShardController::list_repair_sources(const Shard& shar
     if (!node.is_answering() || node.is_stalled) continue;
     for (const ReplicaStatus& status : node.report.replicas) {
       const bool is_source = index == source.node_index && status.replica.shard_id == shard.id;
-      if (status.is_complete && !is_source && covers_shard(status.replica.shard_id, shard))
+      if (status.is_complete && !is_source && status.replica.replica_id >= shard.min_replica_id &&
+          covers_shard(status.replica.shard_id, shard))
         sources.push_back({index, status.replica});
     }
   }
@@ -659,6 +720,17 @@ ControlSummary ShardController::make_summary() const {
     bool is_balanced = targets.size() == shard->replicas.size() &&
                        targets[0] == shard->get_leader_node() &&
                        is_fully_replicated(layout, *shard) && get_split_ranges(*shard).empty();
+    if (const std::optional<LostShard> plan = plan_recovery(layout, *shard)) {
+      summary.lost_shards.push_back(*plan);
+      if (shard->is_fenced() || (plan->source == RecoverySource::kCurrentReplica &&
+                                 plan->state != RecoveryState::kNeedsQuorum))
+        add_replica(shard->id, plan->node_index, false, ReplicaState::kCopying);
+      if (summary.last_error.empty() && plan->state == RecoveryState::kNeedsAcceptance) {
+        summary.last_error =
+            fmt::format("{} is lost while data node \"{}\" is unavailable; see mpp.lost_shards",
+                        describe_shard(shard->id), options_.nodes[shard->get_leader_node()].name);
+      }
+    }
     for (const ReplicaLocation replica : shard->replicas) {
       is_balanced &= is_healthy(shard->id, replica);
       summary.nodes[replica.node_index].has_replaceable_replica |= std::ranges::any_of(

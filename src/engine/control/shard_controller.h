@@ -5,6 +5,7 @@
 #include "engine/control/control_summary.h"
 #include "engine/control/job_runner.h"
 #include "engine/control/shard_allocation.h"
+#include "engine/control/shard_recovery.h"
 
 namespace mpp {
 
@@ -26,6 +27,13 @@ class ShardController {
   bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
   // A follower has not voted, and a commit waits for its removal.
   void report_missing_vote(ShardId shard_id, ReplicaLocation replica);
+  // A commit waits until the shard has no current removed replica. Returns false, and changes
+  // nothing, if `replica` is not a removed replica. `timestamp` is the current PostgreSQL
+  // timestamp.
+  bool try_mark_stale(ShardId shard_id, ReplicaLocation replica, int64_t timestamp);
+  // Lets the recovery of a lost shard lose commits. Has no effect unless `plan` is still the
+  // shard's entry in ControlSummary::lost_shards, with the state kNeedsAcceptance.
+  void accept_data_loss(const LostShard& plan);
   // Repeats the failed jobs without further delay. Until the cluster is balanced, jobs then hold
   // back writers for as long as they need.
   void retry_jobs();
@@ -36,6 +44,8 @@ class ShardController {
 
   // Returns false only if no map that is or may become published lists a replica on the node.
   [[nodiscard]] bool is_node_in_use(NodeIndex node_index) const;
+  // The opposite of is_node_in_use(), except that it ignores fenced shards.
+  [[nodiscard]] bool may_invalidate_replicas(NodeIndex node_index) const;
   [[nodiscard]] bool is_upgrade_pending() const {
     return editor_.get_published().is_upgrade_pending;
   }
@@ -79,6 +89,10 @@ class ShardController {
   [[nodiscard]] std::vector<RepairSource> list_repair_sources(const Shard& shard,
                                                               ReplicaLocation source) const;
 
+  // Returns nullopt unless the shard is lost.
+  [[nodiscard]] std::optional<LostShard> plan_recovery(const ClusterLayout& layout,
+                                                       const Shard& shard) const;
+  void forget_replaced_replicas(const Shard& shard);
   void remove_failed_replicas(const Shard& shard);
   void replace_cut_off_leader(const Shard& shard);
   void forget_missing_votes(ShardId shard_id);
@@ -100,6 +114,7 @@ class ShardController {
   NodeMonitor monitor_;
   LayoutEditor editor_;
   JobRunner jobs_;
+  ShardRecovery recovery_{environment_, options_, monitor_, editor_, jobs_};
   // Every replica with at most this id was listed before any node was asked for a report.
   const ReplicaId max_initial_replica_id_;
   ControlTime now_{};

@@ -79,7 +79,7 @@ class ModelCluster final : public ControlEnvironment {
       controller->run_step(now_);
       for (NodeIndex index = 0; index < options.nodes.size(); ++index) {
         NodeConnection& connection = nodes[index].connection;
-        if (connection.has_invalid_disk && !controller->is_node_in_use(index)) {
+        if (connection.has_invalid_disk && controller->may_invalidate_replicas(index)) {
           connection = {.is_up = true, .generation = connection.generation};
         }
       }
@@ -200,6 +200,13 @@ class ModelCluster final : public ControlEnvironment {
       if (division.is_round_robin) std::ranges::sort(division.row_digests);
       return ReplicaBuildReply{.divisions = {division}};
     }
+    if (const auto* recovery = std::get_if<RecoverReplica>(&request)) {
+      const Replica* source =
+          find_replica(node_index, {recovery->replica.shard_id, recovery->source_replica_id});
+      if (source == nullptr) return ErrorInfo{.message = "the source is unusable"};
+      install_replica(node_index, recovery->replica, source->last_commit);
+      return ReplicaBuildReply{};
+    }
     if (const auto* drop = std::get_if<DropReplica>(&request)) {
       std::erase_if(node.replicas, [&](const auto& entry) {
         return entry.first == drop->replica.shard_id &&
@@ -236,6 +243,10 @@ class ModelCluster final : public ControlEnvironment {
     if (voters.size() < shard.replicas.size() ||
         locks.contains({ShardLockKind::kWrite, shard.id}) ||
         locks.contains({ShardLockKind::kCommit, shard.id})) {
+      return;
+    }
+    if (const RemovedReplica* removed = shard.find_current_removed_replica()) {
+      controller->try_mark_stale(shard.id, removed->location, 1);
       return;
     }
     ++last_commits_[key];

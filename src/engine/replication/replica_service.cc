@@ -19,6 +19,11 @@ constexpr int kPollsPerOutcomeRequest = 50;
 // A last round starts over if a merge on the source removes a segment before it is fetched.
 constexpr int kMaxLastRoundAttemptCount = 8;
 
+void check_shard_id(ShardId shard_id) {
+  if (shard_id >= kInvalidShardId)
+    throw_error(sqlstate::kProtocolViolation, "shard id {} is out of range", shard_id);
+}
+
 }  // namespace
 
 template <typename Serve>
@@ -73,10 +78,7 @@ void ReplicaService::handle(const Requester& requester, ListReplicas request) {
 }
 
 void ReplicaService::handle(const Requester& requester, DropReplica request) {
-  if (request.replica.shard_id >= kInvalidShardId) {
-    throw_error(sqlstate::kProtocolViolation, "shard id {} is out of range",
-                request.replica.shard_id);
-  }
+  check_shard_id(request.replica.shard_id);
   hit_fault_point("replica_before_drop");
   staging_.discard_build(request.replica);
   const NodeStore::Lock lock = store_.acquire_lock();
@@ -112,12 +114,25 @@ void ReplicaService::handle(const Requester& requester, ListLargeSegments reques
 
 ReplicaImage ReplicaService::export_replica(const Requester& requester, ShardReplica replica,
                                             bool is_last_round) {
+  if (is_last_round) {
+    ReplicaImage image;
+    run_when_settled(requester, replica,
+                     [&]() MPP_REQUIRES(store_) { image = store_.export_replica(replica); });
+    return image;
+  }
+  const NodeStore::Lock lock = store_.acquire_lock();
+  environment_.replies.check_is_current(requester);
+  return store_.export_replica(replica);
+}
+
+void ReplicaService::run_when_settled(const Requester& requester, ShardReplica replica,
+                                      absl::FunctionRef<void()> action) {
   const auto deadline = std::chrono::steady_clock::now() + environment_.peer_timeout;
   for (int poll_count = 0;; ++poll_count) {
     NodeStore::Lock lock = store_.acquire_lock();
     environment_.replies.check_is_current(requester);
     std::vector<Gxid> gxids = store_.find_prepared_writers(replica);
-    if (gxids.empty() || !is_last_round) return store_.export_replica(replica);
+    if (gxids.empty()) return action();
     lock.unlock();
     if (std::chrono::steady_clock::now() > deadline) {
       throw_error(sqlstate::kConnectionFailure,
@@ -171,6 +186,19 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
   }
   throw_error(sqlstate::kSerializationFailure,
               "the segments of shard {} kept changing during its copy", request.replica.shard_id);
+}
+
+void ReplicaService::handle(const Requester& requester, RecoverReplica request) {
+  check_shard_id(request.replica.shard_id);
+  submit(last_round_threads_, requester, [this, requester, request] {
+    hit_fault_point("replica_before_install");
+    const ShardReplica source{request.replica.shard_id, request.source_replica_id};
+    run_when_settled(requester, source, [&]() MPP_REQUIRES(store_) {
+      store_.recover_replica(request.replica, source.replica_id);
+      environment_.replies.send_reply_after_flush(
+          requester, ReplicaBuildReply{.vote_number = store_.get_participant().get_vote_number()});
+    });
+  });
 }
 
 void ReplicaService::handle(const Requester& requester, SplitReplica request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "common/worker_pool.h"
 #include "engine/replication/replication_environment.h"
 #include "engine/replication/staging_area.h"
@@ -21,6 +23,7 @@ class ReplicaService {
   void handle(const Requester& requester, ListReplicas request);
   void handle(const Requester& requester, CopyReplica request);
   void handle(const Requester& requester, SplitReplica request);
+  void handle(const Requester& requester, RecoverReplica request);
   void handle(const Requester& requester, UpgradeStorages request);
   void handle(const Requester& requester, DropReplica request);
   void handle(const Requester& requester, GetReplicaManifest request);
@@ -38,6 +41,9 @@ class ReplicaService {
   void submit(WorkerPool& pool, const Requester& requester, Serve serve);
   void copy_replica(const Requester& requester, const CopyReplica& request);
   void split_replica(const Requester& requester, const SplitReplica& request);
+  // Calls `action` under the store's lock, as soon as the replica has no prepared transaction.
+  void run_when_settled(const Requester& requester, ShardReplica replica,
+                        absl::FunctionRef<void()> action);
   // With `is_last_round`, waits until the replica has no prepared transaction.
   ReplicaImage export_replica(const Requester& requester, ShardReplica replica, bool is_last_round);
   // Installs the replicas, if there are any, and sends the reply.

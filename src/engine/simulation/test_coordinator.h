@@ -16,6 +16,9 @@ struct SimulatedCluster {
   ClusterLayout layout;
   std::array<uint64_t, kSimulatedNodeCount> vote_numbers{};
   uint32_t last_connection_id = 0;
+  size_t recovery_count = 0;
+  // No coordinator can connect to this node.
+  std::optional<NodeIndex> stopped_node;
   // Sends the outcome of a transaction to a node, unless it is still running.
   std::function<void(NodeIndex, Gxid)> send_outcome;
 };
@@ -54,12 +57,13 @@ class SimulatedCoordinator final : public ControlEnvironment {
   void connect_node(NodeIndex node_index) {
     notice_disconnect(node_index);
     NodeConnection& connection = connections_[node_index];
-    if (connection.is_up) return;
+    if (connection.is_up || cluster_.stopped_node == node_index) return;
     NodeProcess& process = get_process(node_index);
     process.connection_id = 0;
     connection.has_invalid_disk =
         process.store.get_participant().get_vote_number() < vote_numbers_[node_index];
-    if (connection.has_invalid_disk && controller_.is_node_in_use(node_index)) return;
+    connection.has_empty_disk = process.store.get_participant().get_vote_number() == 0;
+    if (connection.has_invalid_disk && !controller_.may_invalidate_replicas(node_index)) return;
     if (connection.has_invalid_disk) process.store.invalidate_replicas();
     connection = {.is_up = true, .generation = ++cluster_.last_connection_id};
     process.connection_id = connection.generation;
@@ -208,6 +212,17 @@ class SimulatedCoordinator final : public ControlEnvironment {
           }
           answer_order(order, ReplicaBuildReply{.divisions = result.divisions});
         });
+  }
+
+  void serve_order(Order order, const RecoverReplica& request) {
+    NodeStore& store = get_process(order.node_index).store;
+    const std::vector<Gxid> gxids =
+        store.find_prepared_writers({request.replica.shard_id, request.source_replica_id});
+    for (const Gxid gxid : gxids) cluster_.send_outcome(order.node_index, gxid);
+    if (!gxids.empty()) throw Error(sqlstate::kConnectionFailure, "timed out");
+    store.recover_replica(request.replica, request.source_replica_id);
+    ++cluster_.recovery_count;
+    answer_order(order, ReplicaBuildReply{});
   }
 
   void serve_order(Order order, const DropReplica& drop) {

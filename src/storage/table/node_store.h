@@ -75,6 +75,9 @@ class ABSL_LOCKABLE NodeStore {
   // Creates the replica in place of the shard's replica with a lower id, and raises the vote
   // number. Does nothing if the node has the replica. Throws if it has one with a higher id.
   void install_replica(ShardReplica replica, ReplicaImage image) MPP_REQUIRES(this);
+  // As install_replica(), with the committed changes of the node's own replica `source_id`, which
+  // may be incomplete. `source_id` is 0 if the node has none. Throws if the node has another one.
+  void recover_replica(ShardReplica replica, ReplicaId source_id) MPP_REQUIRES(this);
   // Removes the shard's replica unless its id exceeds replica.replica_id.
   void drop_replica(ShardReplica replica) MPP_REQUIRES(this);
   // Makes all replicas incomplete. Their records and files remain.
@@ -187,6 +190,7 @@ class ABSL_LOCKABLE NodeStore {
   };
 
   void restore_record(RecordId record_id, Record& record, SegmentFiles& files) MPP_REQUIRES(this);
+  [[nodiscard]] ReplicaImage export_tables(ShardReplica replica) MPP_REQUIRES(this);
   void add_replica(ShardReplica replica) MPP_REQUIRES(this);
   void shrink_coverage(const LiveSnapshots& live_snapshots) MPP_REQUIRES(this);
   Table& get_or_create_table(TableId table_id) MPP_REQUIRES(this);

@@ -74,6 +74,10 @@ std::vector<Gxid> NodeStore::find_prepared_writers(ShardReplica replica) const {
 
 ReplicaImage NodeStore::export_replica(ShardReplica replica) {
   check_replica(replica);
+  return export_tables(replica);
+}
+
+ReplicaImage NodeStore::export_tables(ShardReplica replica) {
   ReplicaImage image{.coverage = coverage_};
   for (const auto& [table_id, table] : get_tables(replica)) {
     if (auto table_image = table.export_image()) image.tables.push_back(std::move(*table_image));
@@ -98,6 +102,17 @@ void NodeStore::install_replica(ShardReplica replica, ReplicaImage image) {
     get_or_create_table(table_id).install_image(std::move(table));
   }
   raise_vote_number(participant_.get_vote_number() + 1);
+}
+
+void NodeStore::recover_replica(ShardReplica replica, ReplicaId source_id) {
+  const auto held = replicas_.find(replica.shard_id);
+  const ReplicaId held_id = held == replicas_.end() ? 0 : held->second.record.replica.replica_id;
+  if (held_id != source_id) {
+    throw_error(sqlstate::kSerializationFailure,
+                "the replica of shard {} on this node has the id {}, not {}", replica.shard_id,
+                held_id, source_id);
+  }
+  install_replica(replica, export_tables({replica.shard_id, source_id}));
 }
 
 void NodeStore::drop_replica(ShardReplica replica) {

@@ -92,6 +92,9 @@ ClusterLayout load_layout() {
   // A restored cluster may have fewer copies than the original.
   if (std::filesystem::exists(kRestoredLayoutMarkerName)) {
     for (auto& targets : layout.targets) targets.resize(std::min(targets.size(), get_copy_count()));
+    // A backup guarantees the contents of the listed replicas only.
+    layout.map.replicated_shard.removed_replicas.clear();
+    for (Shard& shard : layout.map.shards) shard.removed_replicas.clear();
     apply_edited_nodes(get_configured_nodes(), layout);
     write_layout(layout);
     std::filesystem::remove(kRestoredLayoutMarkerName);

@@ -43,7 +43,8 @@ std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
 
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
-    return shard.replicas.size() == 1 && shard.get_leader_node() == node_index;
+    return shard.replicas.size() == 1 && shard.get_leader_node() == node_index &&
+           !shard.is_fenced() && shard.find_current_removed_replica() == nullptr;
   });
 }
 
@@ -244,6 +245,7 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
     if (!node.deferred_activation) return;
     get_node_status(node_index).set_state(NodeState::kConnecting, kMajorityWaitReason);
   } else if (mismatch->is_node_outdated) {
+    node.has_empty_disk = state.epoch.epoch_id == 0;
     node.outdated_disk_id = allocate_request_id();
     // No operator needs to act if the shard controller can remove the node's replicas.
     set_node_state(node_index,

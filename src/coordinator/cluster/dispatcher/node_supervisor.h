@@ -48,8 +48,12 @@ class NodeSupervisor {
   [[nodiscard]] uint64_t get_outdated_disk_id(NodeIndex node_index) const {
     return nodes_[node_index].outdated_disk_id;
   }
+  // Returns whether the node presented an empty disk in its last handshake.
+  [[nodiscard]] bool has_empty_disk(NodeIndex node_index) const {
+    return nodes_[node_index].has_empty_disk;
+  }
   // Activates a node that was refused in the handshake `outdated_disk_id`. The node then marks its
-  // replicas as incomplete. Precondition: no map lists a replica on the node.
+  // replicas as incomplete. Precondition: ShardController::may_invalidate_replicas().
   void accept_outdated_disk(NodeIndex node_index, uint64_t outdated_disk_id);
   // Thread-safe.
   uint64_t allocate_request_id() { return next_request_id_++; }
@@ -71,6 +75,7 @@ class NodeSupervisor {
     // The last state change in the log, which is not repeated.
     std::string logged_state;
     std::atomic<bool> has_timed_out = false;
+    std::atomic<bool> has_empty_disk = false;
     std::atomic<uint64_t> outdated_disk_id = 0;
   };
 

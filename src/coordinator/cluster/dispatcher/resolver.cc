@@ -30,6 +30,9 @@ constexpr std::chrono::seconds kBulkPeriod{2};
 // A node whose disk hangs still sends heartbeats. It is disconnected if it cannot flush within this
 // multiple of mpp.peer_timeout, so that the commits which wait for its vote fail.
 constexpr int kFlushTimeoutFactor = 6;
+// A removed replica keeps the status of at most this many transactions, because its node may never
+// return.
+constexpr Gxid kMaxRemovedReplicaHold = 100'000'000;
 
 }  // namespace
 
@@ -151,12 +154,21 @@ void Resolver::advance_oldest_unsettled_gxid() {
   if (!is_paused) log_all_vote_numbers();
   call_postgres([] { CommitTransactionCommand(); });
   if (is_paused) return;
-  // A node without a listed replica needs no outcome, because a copy replaces what it has prepared.
+  // A stale replica needs no outcome, because a copy replaces what it has prepared. A current one
+  // may have to recover its shard, which matters while only one replica is listed.
   const std::shared_ptr<const ShardMap> map = get_shard_map();
+  const Gxid floor_gxid = live_snapshots_.floor.get_xmin();
+  const Gxid min_held_gxid = floor_gxid - std::min(floor_gxid, kMaxRemovedReplicaHold);
   Gxid oldest_gxid = UINT64_MAX;
   const auto include_replicas = [&](const Shard& shard) {
     for (const ReplicaLocation replica : shard.replicas) {
       oldest_gxid = std::min(oldest_gxid, nodes_[replica.node_index].oldest_unsettled_gxid);
+    }
+    for (const RemovedReplica& removed : shard.removed_replicas) {
+      if (!removed.is_current() || shard.replicas.size() > 1) continue;
+      oldest_gxid = std::min(
+          oldest_gxid,
+          std::max(min_held_gxid, nodes_[removed.location.node_index].oldest_unsettled_gxid));
     }
   };
   include_replicas(map->replicated_shard);

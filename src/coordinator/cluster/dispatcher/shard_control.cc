@@ -14,6 +14,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "utils/timestamp.h"
 }
 
 namespace mpp {
@@ -91,7 +92,10 @@ void ShardControl::report_missing_votes() {
   constexpr uint64_t kAwaitedRoundCount = 3;
   constexpr ControlTime kProbeTimeout{2000};
   constexpr ControlTime kMaxRequestInterval{1000};
-  const auto requests = take_replica_removal_requests();
+  auto requests = take_replica_removal_requests();
+  std::erase_if(requests, [&](const auto& request) {
+    return controller_.try_mark_stale(request.first, request.second, GetCurrentTimestamp());
+  });
   if (requests.empty()) return;
   ReadRouting& routing = get_read_routing();
   // Probes are rare while no read runs.
@@ -114,6 +118,8 @@ void ShardControl::apply_session_requests() {
   report_missing_votes();
   if (state.are_storages_upgraded) controller_.finish_upgrade();
   if (state.is_retry_requested.exchange(false)) controller_.retry_jobs();
+  if (state.is_data_loss_accepted.exchange(false))
+    controller_.accept_data_loss(state.accepted_loss.read_value());
   if (const uint64_t version = state.requested_nodes.get_version();
       version != applied_nodes_version_ &&
       controller_.try_set_options(make_options(state.requested_nodes.read_value()))) {
@@ -132,7 +138,7 @@ void ShardControl::update_nodes() {
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     if (const uint64_t handshake_id = supervisor_.get_outdated_disk_id(index);
-        handshake_id != 0 && !controller_.is_node_in_use(index)) {
+        handshake_id != 0 && controller_.may_invalidate_replicas(index)) {
       supervisor_.accept_outdated_disk(index, handshake_id);
     }
     const uint32_t generation = get_node_status(index).get_generation();
@@ -156,6 +162,7 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
           .generation = generation,
           .has_timed_out = supervisor_.has_timed_out(node_index),
           .has_invalid_disk = supervisor_.get_outdated_disk_id(node_index) != 0,
+          .has_empty_disk = supervisor_.has_empty_disk(node_index),
           .is_stopping = last_step_time_ < stop_deadline.load(),
           .flush_latency = status.flush_latency,
           .has_slow_network = reason == AvoidanceReason::kSlowNetwork,

@@ -1,5 +1,6 @@
 // The SQL functions that show and instruct the shard controller.
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <set>
@@ -28,6 +29,20 @@ constexpr std::chrono::seconds kStopAnnouncementDuration{10};
 
 Field make_integer(int32_t value) { return Int32GetDatum(value); }
 
+int32_t get_shard_number(ShardId shard_id) {
+  return shard_id == kReplicatedShardId ? -1 : shard_id;
+}
+
+std::string get_source_name(RecoverySource source) {
+  constexpr const char* kNames[] = {"none", "old disk", "stale replica", "current replica"};
+  return kNames[static_cast<int>(source)];
+}
+
+// The messages in ControlState allow one writer. commit_pause.cc uses the subobject 0.
+void lock_control_requests() {
+  LockSharedObject(ExtensionRelationId, InvalidOid, 1, ExclusiveLock);
+}
+
 void write_nodes(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"connecting", "up", "down", "refused"};
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
@@ -54,7 +69,7 @@ void write_shards(RowWriter write_row) {
       call_postgres([] { return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS); });
   for (const ReplicaSummary& replica : summary.replicas) {
     if (replica.node_index >= nodes.size()) continue;
-    write_row({make_integer(replica.shard_id == kReplicatedShardId ? -1 : replica.shard_id),
+    write_row({make_integer(get_shard_number(replica.shard_id)),
                make_text(nodes[replica.node_index].name), BoolGetDatum(replica.is_leader),
                make_text(kStateNames[static_cast<int>(replica.state)]),
                are_sizes_visible ? Field(UInt64GetDatum(replica.byte_count)) : std::nullopt});
@@ -67,6 +82,35 @@ void write_balance(RowWriter write_row) {
   write_row({UInt32GetDatum(summary.unbalanced_shard_count),
              UInt32GetDatum(summary.running_job_count), make_text(summary.last_error),
              BoolGetDatum(summary.is_upgrade_pending)});
+}
+
+void write_lost_shards(RowWriter write_row) {
+  constexpr const char* kStateNames[] = {"needs quorum", "waiting", "needs acceptance",
+                                         "recovering"};
+  const ControlSummary summary = get_control_state().summary.read_value();
+  for (const LostShard& lost : summary.lost_shards) {
+    std::vector<std::string> down_names;
+    for (const NodeIndex index : lost.down_nodes)
+      down_names.push_back(get_data_nodes()[index].name);
+    write_row({make_integer(get_shard_number(lost.shard_id)),
+               make_text(kStateNames[static_cast<int>(lost.state)]),
+               make_node_name(lost.node_index), make_text(get_source_name(lost.source)),
+               make_timestamp(lost.stale_since), make_text(absl::StrJoin(down_names, ", "))});
+  }
+}
+
+void accept_data_loss(int32_t shard_number, std::string_view node_name, std::string_view source) {
+  ControlState& state = get_control_state();
+  const ControlSummary summary = state.summary.read_value();
+  for (const LostShard& lost : summary.lost_shards) {
+    if (get_shard_number(lost.shard_id) != shard_number ||
+        get_data_nodes()[lost.node_index].name != node_name ||
+        get_source_name(lost.source) != source)
+      continue;
+    state.accepted_loss.write_value(lost);
+    state.is_data_loss_accepted = true;
+    notify_shard_controller();
+  }
 }
 
 bool announce_node_stop(uint32_t node_index) {
@@ -121,6 +165,20 @@ Datum mpp_get_shards(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::wr
 PG_FUNCTION_INFO_V1(mpp_get_balance);
 Datum mpp_get_balance(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_balance); }
 
+PG_FUNCTION_INFO_V1(mpp_get_lost_shards);
+Datum mpp_get_lost_shards(PG_FUNCTION_ARGS) {
+  return mpp::return_rows(fcinfo, mpp::write_lost_shards);
+}
+
+PG_FUNCTION_INFO_V1(mpp_accept_data_loss);
+Datum mpp_accept_data_loss(PG_FUNCTION_ARGS) {
+  mpp::lock_control_requests();
+  const char* node_name = text_to_cstring(PG_GETARG_TEXT_PP(1));
+  const char* source = text_to_cstring(PG_GETARG_TEXT_PP(2));
+  mpp::call_cpp([&] { mpp::accept_data_loss(PG_GETARG_INT32(0), node_name, source); });
+  PG_RETURN_VOID();
+}
+
 PG_FUNCTION_INFO_V1(mpp_announce_node_stop);
 Datum mpp_announce_node_stop(PG_FUNCTION_ARGS) {
   PG_RETURN_BOOL(mpp::call_cpp([&] { return mpp::announce_node_stop(PG_GETARG_UINT32(0)); }));
@@ -143,8 +201,7 @@ Datum mpp_retry_shard_jobs(FunctionCallInfo /*fcinfo*/) {
 
 PG_FUNCTION_INFO_V1(mpp_set_data_nodes);
 Datum mpp_set_data_nodes(PG_FUNCTION_ARGS) {
-  // ControlState::requested_nodes allows one writer. commit_pause.cc uses the subobject 0.
-  LockSharedObject(ExtensionRelationId, InvalidOid, 1, ExclusiveLock);
+  mpp::lock_control_requests();
   const char* list = text_to_cstring(PG_GETARG_TEXT_PP(0));
   const char* drained_names = text_to_cstring(PG_GETARG_TEXT_PP(1));
   mpp::call_cpp([&] { mpp::set_data_nodes(list, absl::StrSplit(drained_names, ',')); });

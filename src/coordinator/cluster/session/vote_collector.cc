@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster/session/dispatcher_link.h"
 #include "coordinator/cluster/session/node_requests.h"
+#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
@@ -22,6 +23,8 @@ namespace {
 
 // A new map wakes no session, so a waiting session reads the map at this interval.
 constexpr std::chrono::milliseconds kMapPollInterval{50};
+// Marking a replica as stale takes only one flush of the coordinator.
+constexpr std::chrono::milliseconds kStaleMarkPollInterval{5};
 
 // Returns whether the follower is unreachable, lacks its replica, or cannot use its own files. For
 // any other cause, such as a full disk or the leader's damaged file, the replica is as good as the
@@ -141,7 +144,7 @@ bool VoteCollector::has_voted(ShardId shard_id, ReplicaLocation replica) {
 }
 
 void VoteCollector::await_votes() {
-  for (;; wait_for_messages(kMapPollInterval)) {
+  for (auto poll_interval = kMapPollInterval;; wait_for_messages(poll_interval)) {
     receive_replies();
     const std::shared_ptr<const ShardMap> map = get_shard_map();
     check_leader_epochs(shards_, *map);
@@ -161,8 +164,27 @@ void VoteCollector::await_votes() {
         check_leader_connection(written.leader.node_index);
       }
     }
-    if (have_all_voted) return;
+    if (!have_all_voted) continue;
+    if (are_removed_replicas_stale(*map)) return;
+    poll_interval = kStaleMarkPollInterval;
   }
+}
+
+bool VoteCollector::are_removed_replicas_stale(const ShardMap& map) {
+  bool are_stale = true;
+  for (const auto& [shard_id, written] : shards_) {
+    const RemovedReplica* removed = map.find_shard(shard_id)->find_current_removed_replica();
+    if (removed == nullptr) continue;
+    check_leader_connection(written.leader.node_index);
+    if (removal_wait_.has_timed_out()) {
+      throw_error(sqlstate::kConnectionFailure,
+                  "timed out while marking the removed replica of shard {} as stale", shard_id);
+    }
+    request_replica_removal(shard_id, removed->location);
+    are_stale = false;
+  }
+  if (!are_stale) request_controller_step();
+  return are_stale;
 }
 
 // A leader that has restarted since its vote may have lost the write sets that it had queued, and

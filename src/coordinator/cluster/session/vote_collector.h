@@ -49,7 +49,8 @@ class VoteCollector {
   [[nodiscard]] std::vector<NodeIndex> list_voters() const;
   void request_votes(const TransactionContext& transaction);
   // Returns when all replicas that the newest map lists have voted. A follower that is lost
-  // delays the commit until the map omits it. Any other failure of a follower is thrown.
+  // delays the commit until the map omits it. Any other failure of a follower is thrown. Also
+  // waits until the map marks the removed replicas of the written shards as stale.
   void await_votes();
 
  private:
@@ -68,6 +69,8 @@ class VoteCollector {
   [[nodiscard]] bool are_followers_reachable(const ShardMap& map);
   void receive_replies();
   [[nodiscard]] bool has_voted(ShardId shard_id, ReplicaLocation replica);
+  // If a written shard has a current removed replica, requests its marking and returns false.
+  [[nodiscard]] bool are_removed_replicas_stale(const ShardMap& map);
   // Throws once the leader's connection has been lost for mpp.peer_timeout.
   void check_leader_connection(NodeIndex node_index);
   // Throws an error that names `cause` if the commit must not wait for the removal.

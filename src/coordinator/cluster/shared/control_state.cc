@@ -29,10 +29,15 @@ bool wait_for_dispatcher(absl::FunctionRef<bool()> is_done) {
   return true;
 }
 
+uint64_t request_controller_step() {
+  const uint64_t request_count = ++get_control_state().request_count;
+  wake_dispatcher();
+  return request_count;
+}
+
 void notify_shard_controller(absl::FunctionRef<bool()> is_done) {
   ControlState& state = get_control_state();
-  const uint64_t request_count = ++state.request_count;
-  wake_dispatcher();
+  const uint64_t request_count = request_controller_step();
   if (wait_for_dispatcher(
           [&] { return state.handled_request_count >= request_count && is_done(); }))
     return;

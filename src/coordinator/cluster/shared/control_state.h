@@ -34,6 +34,9 @@ struct ControlState {
   std::atomic<uint64_t> request_count = 0;
   SharedMessage<std::vector<ClusterNode>> requested_nodes;
   std::atomic<bool> is_retry_requested = false;
+  // Set after `accepted_loss` was written, and reset by the dispatcher.
+  std::atomic<bool> is_data_loss_accepted = false;
+  SharedMessage<LostShard> accepted_loss;
   // The operator lets fewer than half of the listed nodes continue. Reset by the dispatcher.
   std::atomic<bool> is_minority_accepted = false;
   std::atomic<bool> are_storages_upgraded = false;
@@ -45,6 +48,8 @@ struct ControlState {
 
 // Throws Error if this server is not a coordinator.
 ControlState& get_control_state();
+// For sessions. Makes the controller run without delay. Returns the new `request_count`.
+uint64_t request_controller_step();
 // For sessions. Returns when the summary reflects the session's changes to the ControlState, and
 // `is_done` returns true. Throws Error after mpp.peer_timeout, or PostgresError.
 void notify_shard_controller(absl::FunctionRef<bool()> is_done = [] { return true; });

@@ -19,8 +19,8 @@ void acquire_shard_lock(ShardLockKind kind, ShardId shard_id);
 // Called at the end of every transaction, when its outcome is visible.
 void release_shard_locks() noexcept;
 
-// Asks the controller to remove a follower that did not vote. The request may be lost, so a session
-// repeats it until the map omits the replica.
+// Asks the controller to remove a follower that did not vote, or to mark a removed replica as
+// stale. The request may be lost, so a session repeats it until the map shows the change.
 void request_replica_removal(ShardId shard_id, ReplicaLocation replica);
 
 // The remaining functions are for the dispatcher's main thread.
