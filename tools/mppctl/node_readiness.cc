@@ -13,6 +13,7 @@ namespace {
 
 // For this long, a running coordinator may still show why it refused a node's previous server.
 constexpr std::chrono::seconds kReconnectionTimeout{5};
+constexpr std::chrono::seconds kLocalReconnectionTimeout{2};
 
 constexpr char kUnusableNodesQuery[] = R"(
     SELECT name, state, last_error, host, port FROM mpp.nodes
@@ -84,7 +85,7 @@ class NodeWait {
   // Returns false if the awaited nodes lack only the answers of nodes that are not awaited.
   bool wait_until_usable() {
     const Clock::time_point refusal_deadline =
-        Clock::now() + (local_coordinator_ ? std::chrono::seconds(0) : kReconnectionTimeout);
+        Clock::now() + (local_coordinator_ ? kLocalReconnectionTimeout : kReconnectionTimeout);
     std::string problems;
     bool needs_other_nodes = false;
     const auto are_all_up = [&] {
