@@ -6,11 +6,12 @@
 #include <span>
 #include <string_view>
 
+#include "coordinator/query/analysis/function_properties.h"
+
 extern "C" {
 #include "access/transam.h"
 #include "catalog/catalog.h"
 #include "catalog/pg_cast_d.h"
-#include "catalog/pg_proc_d.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/nodeFuncs.h"
 #include "nodes/plannodes.h"
@@ -75,11 +76,11 @@ bool may_read_catalog(Oid function_oid, void* context) {
     return false;
   }
   if (!is_builtin) return true;
+  const Volatility volatility = call_cpp([&] { return analyze_function(function_oid).volatility; });
   sources.has_server_value |=
-      name == "current_setting" ||
-      (name.starts_with("pg_") && func_volatile(function_oid) == PROVOLATILE_VOLATILE);
+      name == "current_setting" || (name.starts_with("pg_") && volatility == Volatility::kVolatile);
   // is_monitoring_function() decides about the volatile ones.
-  if (func_volatile(function_oid) != PROVOLATILE_STABLE) return false;
+  if (volatility != Volatility::kStable) return false;
   Oid* argument_types = nullptr;
   int argument_count = 0;
   const Oid result_type = get_func_signature(function_oid, &argument_types, &argument_count);
@@ -152,7 +153,7 @@ bool is_replaceable_conversion(Node* node) {
 }
 
 bool is_mutable_function(Oid function_oid, void* /*context*/) {
-  return func_volatile(function_oid) != PROVOLATILE_IMMUTABLE &&
+  return call_cpp([&] { return analyze_function(function_oid).is_mutable(); }) &&
          !is_text_casting_function(function_oid, nullptr);
 }
 

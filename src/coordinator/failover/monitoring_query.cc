@@ -1,14 +1,13 @@
 #include "coordinator/failover/monitoring_query.h"
 
-#include <algorithm>
 #include <string_view>
 
+#include "coordinator/query/analysis/function_properties.h"
+
 extern "C" {
-#include "access/transam.h"
 #include "catalog/catalog.h"
 #include "catalog/pg_authid_d.h"
 #include "catalog/pg_class_d.h"
-#include "catalog/pg_proc_d.h"
 #include "nodes/plannodes.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
@@ -16,37 +15,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-// The volatile functions that read or control the state of the server itself. Any other one may
-// return data that a promotion undoes, as pg_xact_status, nextval and lo_get do.
-constexpr std::string_view kMonitoringFunctionPrefixes[] = {"clock_timestamp",
-                                                            "pg_backup_",
-                                                            "pg_blocking_pids",
-                                                            "pg_cancel_backend",
-                                                            "pg_control_",
-                                                            "pg_current_logfile",
-                                                            "pg_current_wal_",
-                                                            "pg_database_size",
-                                                            "pg_drop_replication_slot",
-                                                            "pg_get_",
-                                                            "pg_is_",
-                                                            "pg_last_wal_",
-                                                            "pg_last_xact_replay_timestamp",
-                                                            "pg_lock_status",
-                                                            "pg_log_",
-                                                            "pg_logical_emit_message",
-                                                            "pg_ls_",
-                                                            "pg_promote",
-                                                            "pg_read_",
-                                                            "pg_reload_conf",
-                                                            "pg_rotate_logfile",
-                                                            "pg_show_",
-                                                            "pg_sleep",
-                                                            "pg_stat_",
-                                                            "pg_switch_wal",
-                                                            "pg_terminate_backend",
-                                                            "pg_wal_replay_",
-                                                            "set_config"};
 
 bool is_extension_function(Oid function_oid) {
   return std::string_view(get_namespace_name(get_func_namespace(function_oid))) == "mpp";
@@ -70,19 +38,20 @@ bool is_monitoring_query(const PlannedStmt& plan) {
   return is_status_query(plan) && has_privs_of_role(GetUserId(), ROLE_PG_MONITOR);
 }
 
+// A promotion may undo the data that a volatile function such as pg_xact_status() returns.
 bool is_monitoring_function(Oid function_oid) {
-  if (func_volatile(function_oid) != PROVOLATILE_VOLATILE || is_extension_function(function_oid))
-    return true;
-  const std::string_view name = get_func_name(function_oid);
-  return name != "pg_get_sequence_data" &&
-         std::ranges::any_of(kMonitoringFunctionPrefixes,
-                             [&](std::string_view prefix) { return name.starts_with(prefix); });
+  return !call_cpp([&] { return analyze_function(function_oid).reads_volatile_data; }) ||
+         is_extension_function(function_oid);
 }
 
 bool may_run_query(Oid function_oid) {
-  if (func_volatile(function_oid) == PROVOLATILE_VOLATILE) return false;
-  if (function_oid >= FirstNormalObjectId) return !is_extension_function(function_oid);
-  return std::string_view(get_func_name(function_oid)).find("_to_xml") != std::string_view::npos;
+  return call_cpp([&] {
+           const FunctionProperties properties = analyze_function(function_oid);
+           // PostgreSQL lets even an immutable function run a query.
+           return !properties.is_volatile() &&
+                  (properties.may_run_query || properties.is_user_defined);
+         }) &&
+         !is_extension_function(function_oid);
 }
 
 }  // namespace mpp
