@@ -1,54 +1,25 @@
 #include "coordinator/load/copy_defaults.h"
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
-#include "access/htup_details.h"
-#include "catalog/pg_language.h"
-#include "catalog/pg_proc.h"
 #include "executor/executor.h"
-#include "nodes/nodeFuncs.h"
-#include "optimizer/optimizer.h"
-#include "utils/fmgroids.h"
-#include "utils/lsyscache.h"
-#include "utils/syscache.h"
 }
 
 namespace mpp {
-namespace {
-
-// C-style code, as is the function below. The built-in functions that run queries are marked as
-// parallel unsafe.
-bool may_function_read_table(Oid function_oid, void* /*context*/) {
-  if (function_oid == F_NEXTVAL || func_volatile(function_oid) != PROVOLATILE_VOLATILE)
-    return false;
-  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
-  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
-  const bool is_compiled =
-      function->prolang == INTERNALlanguageId || function->prolang == ClanguageId;
-  const bool result = !is_compiled || function->proparallel == PROPARALLEL_UNSAFE;
-  ReleaseSysCache(tuple);
-  return result;
-}
-
-bool may_read_table(Node* node, void* context) {
-  return node != nullptr && (check_functions_in_node(node, may_function_read_table, context) ||
-                             expression_tree_walker_impl(node, may_read_table, context));
-}
-
-}  // namespace
 
 bool is_volatile_default(CopyFromState state, int column_index) {
   ExprState* expression = state->defexprs[column_index];
   // Identity columns count as volatile too.
-  return expression != nullptr && call_postgres([&] {
-           return contain_volatile_functions(reinterpret_cast<Node*>(expression->expr));
-         });
+  return expression != nullptr && analyze_expression(expression->expr).is_volatile();
 }
 
+// A stable function has the statement's snapshot, whenever it runs.
 bool can_evaluate_default_early(CopyFromState state, int column_index) {
-  return !call_postgres([&] {
-    return may_read_table(reinterpret_cast<Node*>(state->defexprs[column_index]->expr), nullptr);
+  return !has_descendant(state->defexprs[column_index]->expr, [](Node* node, Index) {
+    const FunctionProperties properties = analyze_node(node);
+    return properties.is_volatile() && properties.may_run_query;
   });
 }
 

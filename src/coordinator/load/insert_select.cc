@@ -7,6 +7,7 @@
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/sequence_values.h"
 #include "coordinator/load/write_plan.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/scan_plan.h"
@@ -262,7 +263,7 @@ void push_down_target_list(Query* insert) {
   }
   List* moved_targets = NIL;
   foreach_node(TargetEntry, entry, insert->targetList) {
-    if (!contain_volatile_functions(as_node(entry->expr))) {
+    if (!is_volatile_expression(entry->expr)) {
       moved_targets = lappend(moved_targets, entry);
     } else if (contain_var_clause(as_node(entry->expr))) {
       return;

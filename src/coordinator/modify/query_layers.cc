@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/query/analysis/function_properties.h"
+
 extern "C" {
 #include "catalog/pg_collation_d.h"
 #include "catalog/pg_type.h"
-#include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
 #include "rewrite/rewriteManip.h"
 #include "utils/array.h"
@@ -74,7 +75,7 @@ void append_target(Query* query, Node* value) {
 
 Node* export_value(Query* inner, Node* value) {
   TargetEntry* target = tlist_member(as<Expr>(value), inner->targetList);
-  if (target == nullptr || contain_volatile_functions(value)) {
+  if (target == nullptr || is_volatile_expression(value)) {
     append_target(inner, value);
     target = llast_node(TargetEntry, inner->targetList);
   }

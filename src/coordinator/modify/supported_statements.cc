@@ -122,14 +122,11 @@ bool may_change_key(const Query& upsert, const ChangeTarget& target) {
 // but PostgreSQL keeps them in those that stay. That is the same unless a function was replaced.
 // Throws PostgresError.
 bool has_replaceable_generated_column(Relation table) {
-  const auto is_user_function = [](Oid oid, void*) { return oid >= FirstNormalObjectId; };
-  const auto calls_user_function = [&](Node* node, Index) {
-    return call_postgres([&] { return check_functions_in_node(node, is_user_function, nullptr); });
-  };
   for (int number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
     if (TupleDescAttr(table->rd_att, number - 1)->attgenerated != '\0' &&
-        has_descendant(call_postgres([&] { return build_column_default(table, number); }),
-                       calls_user_function)) {
+        analyze_expression(call_postgres([&] {
+          return build_column_default(table, number);
+        })).is_user_defined) {
       return true;
     }
   }
