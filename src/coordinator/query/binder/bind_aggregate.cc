@@ -1,3 +1,4 @@
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
@@ -137,8 +138,7 @@ bool has_same_input(const Aggref& left, const Aggref& right) {
   return call_postgres([&] {
     return left.aggorder != NIL && equal(left.args, right.args) &&
            equal(left.aggorder, right.aggorder) && equal(left.aggfilter, right.aggfilter) &&
-           !contain_volatile_functions(as_node(left.args)) &&
-           !contain_volatile_functions(as_node(left.aggfilter));
+           !is_volatile_expression(left.args) && !is_volatile_expression(left.aggfilter);
   });
 }
 
@@ -421,8 +421,7 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
   List* clauses = aggregate->aggdistinct != NIL ? aggregate->aggdistinct : aggregate->aggorder;
   if (clauses == NIL && !is_order_repeatable()) return make_int64(0);
   if ((!grouping.grouping_sets.empty() && aggregate->aggdistinct != NIL) ||
-      (clauses != NIL &&
-       call_postgres([&] { return contain_volatile_functions(as_node(aggregate->args)); }))) {
+      (clauses != NIL && analyze_expression(aggregate->args).is_volatile())) {
     refuse_aggregate(aggregate->aggfnoid);
   }
   const auto add_key_column = [&](Expression value) {

@@ -47,10 +47,6 @@ bool is_equality_test(Comparison comparison) {
   return comparison == Comparison::kEqual || comparison == Comparison::kNotEqual;
 }
 
-bool has_volatile_function(void* node) {
-  return call_postgres([&] { return contain_volatile_functions(as_node(node)); });
-}
-
 bool can_compare(Comparison comparison, Node* left, Node* right, Oid collation_oid) {
   if (is_collation_indeterminate(exprType(left), collation_oid)) return false;
   const Type type = get_type(left);
@@ -61,7 +57,8 @@ bool can_compare(Comparison comparison, Node* left, Node* right, Oid collation_o
   }
   if (type.postgres_oid != get_type(right).postgres_oid) return false;
   if (is_equality_test(comparison)) return has_native_equality(type);
-  return has_native_order(type) && !has_volatile_function(left) && !has_volatile_function(right);
+  return has_native_order(type) && !analyze_expression(left).is_volatile() &&
+         !analyze_expression(right).is_volatile();
 }
 
 // Returns the comparison that `operation` is, if the engine evaluates it as PostgreSQL does.
@@ -265,7 +262,8 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
     case T_DistinctExpr:
     case T_NullIfExpr: {
       const auto* operation = as<OpExpr>(node);
-      if (get_native_comparison(*operation) != Comparison::kEqual || has_volatile_function(node)) {
+      if (get_native_comparison(*operation) != Comparison::kEqual ||
+          analyze_expression(node).is_volatile()) {
         break;
       }
       std::vector<Expression> operands = bind_expressions(operation->args, scope);
@@ -417,7 +415,8 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
   const std::optional<List*> elements = call_postgres([&] { return get_array_elements(array); });
   // At planning time, an array parameter is NULL, and so takes this path. The paths below must
   // therefore accept everything that this one does, or a query could fail only at execution.
-  if (!elements || *elements == NIL || has_volatile_function(operation) || has_sublink(operand)) {
+  if (!elements || *elements == NIL || analyze_expression(operation).is_volatile() ||
+      has_sublink(operand)) {
     return bind_postgres_call(as_node(operation), scope);
   }
   const Comparison list_comparison = operation->useOr ? Comparison::kEqual : Comparison::kNotEqual;
@@ -450,7 +449,7 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
 Expression Binder::bind_case(CaseExpr* expression, Scope& scope) {
   Node* operand = as_node(expression->arg);
   // Each WHEN gets a copy of the operand, and two copies of these could have different values.
-  if (operand != nullptr && (has_volatile_function(operand) || has_sublink(operand))) {
+  if (operand != nullptr && (analyze_expression(operand).is_volatile() || has_sublink(operand))) {
     return bind_postgres_call(as_node(expression), scope);
   }
   const bool needs_guards = has_sublink(expression);

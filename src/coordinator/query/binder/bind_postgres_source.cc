@@ -5,7 +5,6 @@
 #include "postgres/datum_conversion.h"
 
 extern "C" {
-#include "optimizer/optimizer.h"
 #include "parser/parse_relation.h"
 #include "rewrite/rewriteManip.h"
 }
@@ -82,7 +81,7 @@ int find_function_input(const Query& query, int function_index) {
     return as<Var>(node)->varlevelsup != 0 || as<Var>(node)->varno != input_index;
   });
   if (has_other_input || input_index == 0 ||
-      call_postgres([&] { return contain_volatile_functions(as_node(function->functions)); })) {
+      analyze_expression(function->functions).is_volatile()) {
     return 0;
   }
   auto* input = list_nth_node(RangeTblEntry, query.rtable, input_index - 1);
@@ -141,9 +140,8 @@ List* list_restrictions(Query* query, int index) {
         })) {
       continue;
     }
-    call_postgres([&] {
-      if (!contain_volatile_functions(conjunct)) restrictions = lappend(restrictions, conjunct);
-    });
+    if (analyze_expression(conjunct).is_volatile()) continue;
+    restrictions = call_postgres([&] { return lappend(restrictions, conjunct); });
   }
   return restrictions;
 }

@@ -1,5 +1,6 @@
 // Set-returning functions that the data nodes can run, in FROM and in the select list.
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/implied_order.h"
@@ -7,7 +8,6 @@
 
 extern "C" {
 #include "funcapi.h"
-#include "optimizer/optimizer.h"
 #include "parser/parse_relation.h"
 #include "utils/lsyscache.h"
 }
@@ -46,7 +46,7 @@ bool can_unnest(FuncExpr* function) {
   return can_evaluate_on_nodes(as_node(replace_arguments(function))) &&
          !get_result_types(function).empty() &&
          !call_postgres([&] { return expression_returns_set(as_node(function->args)); }) &&
-         !call_postgres([&] { return contain_volatile_functions(as_node(function)); });
+         !analyze_expression(function).is_volatile();
 }
 
 }  // namespace

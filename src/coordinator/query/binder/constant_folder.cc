@@ -115,8 +115,7 @@ Node* inline_expressions(Node* node, void* root) {
 }  // namespace
 
 bool is_foldable(Node* node) {
-  return is_replaceable(node) && !depends_on_row(node) &&
-         !call_postgres([&] { return contain_volatile_functions(node); });
+  return is_replaceable(node) && !depends_on_row(node) && !analyze_expression(node).is_volatile();
 }
 
 void check_execute_privileges(Node* node, Oid role_oid) {

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/expression_builder.h"
 
 #include "common/serialization.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "execution/expression/time_zone.h"
@@ -8,7 +9,6 @@
 #include "postgres/time_zone_data.h"
 
 extern "C" {
-#include "optimizer/optimizer.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 }
@@ -52,7 +52,7 @@ Expression make_postgres_call(Node* expression, std::vector<Expression> argument
                                    get_engine_type(exprType(expression), exprTypmod(expression)),
                                    std::move(arguments));
   call.text = call_postgres([&] { return nodeToString(expression); });
-  call.is_volatile = call_postgres([&] { return contain_volatile_functions(expression); });
+  call.is_volatile = analyze_expression(expression).is_volatile();
   const bool is_builtin = !call.is_volatile && can_evaluate_on_nodes(expression);
   CallRequirements requirements;
   if (!call.is_volatile) {

@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/hypothetical_aggregates.h"
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 
 extern "C" {
@@ -39,7 +40,7 @@ Expr* compare_key(const SortGroupClause& clause, Expr* key, Const* hypothetical,
 Node* make_precedence_test(const Aggref& aggregate) {
   Node* keys = as_node(aggregate.args);
   bool is_supported = !get_builtin_name(aggregate.aggfnoid).empty() && !has_sublink(keys) &&
-                      !call_postgres([&] { return contain_volatile_functions(keys); });
+                      !analyze_expression(keys).is_volatile();
   foreach_ptr(Node, argument, aggregate.aggdirectargs) is_supported &= IsA(argument, Const);
   if (!is_supported) refuse_aggregate(aggregate.aggfnoid);
   return call_postgres([&] {

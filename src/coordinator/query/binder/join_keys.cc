@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/function_shippability.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
-#include "optimizer/optimizer.h"
 #include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
 #include "utils/lsyscache.h"
@@ -80,7 +80,7 @@ bool is_joinable_equality(Node* node) {
     const Oid type_oid = exprType(as_node(linitial(equality->args)));
     return (op_hashjoinable(equality->opno, type_oid) ||
             op_mergejoinable(equality->opno, type_oid)) &&
-           op_strict(equality->opno) && !contain_volatile_functions(node);
+           op_strict(equality->opno) && !is_volatile_expression(node);
   });
 }
 

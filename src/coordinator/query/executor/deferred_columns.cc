@@ -131,11 +131,6 @@ Node* make_case(List* branches, Node* default_value) {
   return as_node(choice);
 }
 
-bool is_mutable(Node* expression) {
-  return expression != nullptr &&
-         call_postgres([&] { return contain_mutable_functions(expression); });
-}
-
 // PostgreSQL computes the select list below a sort at the first fetch, too.
 bool has_streamed_targets(const Query& query) {
   return query.sortClause == NIL && query.distinctClause == NIL;
@@ -248,7 +243,7 @@ class ColumnExpansion {
   Node* expand_stable_column(const QueryLevel& level, int number) {
     const size_t operand_count = operands_.size();
     Node* expanded = expand_column(level, number, false);
-    if (is_mutable(expanded)) return expanded;
+    if (analyze_expression(expanded).is_mutable()) return expanded;
     operands_.resize(operand_count);
     return nullptr;
   }
@@ -263,9 +258,9 @@ class ColumnExpansion {
       return is_conditional ? nullptr : expand_union(level, as<Var>(expression));
     }
     // A copy of a subquery would change the node numbers.
-    if (target->ressortgroupref != 0 || has_sublink(expression) || call_postgres([&] {
-          return contain_volatile_functions(expression) || expression_returns_set(expression);
-        })) {
+    if (target->ressortgroupref != 0 || has_sublink(expression) ||
+        analyze_expression(expression).is_volatile() ||
+        call_postgres([&] { return expression_returns_set(expression); })) {
       return nullptr;
     }
     expression = as_node(call_postgres([&] { return expression_planner(target->expr); }));
@@ -352,7 +347,7 @@ class ColumnExpansion {
 std::optional<DeferredColumns> defer_stable_columns(Query* query, const List* source_numbers) {
   if (query->distinctClause != NIL ||
       (query->sortClause != NIL && query->setOperations != nullptr) ||
-      !is_mutable(as_node(query))) {
+      !analyze_expression(query).is_mutable()) {
     return std::nullopt;
   }
   query = call_postgres([&] { return copy_node(query); });

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordinator/catalog/row_visibility.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/executor/plan_description.h"
 #include "coordinator/query/scan_plan.h"
 #include "planner/node_placeholders.h"
@@ -33,8 +34,7 @@ bool has_execution_parameter(void* node) {
 }
 
 bool has_runtime_value(Node* node) {
-  return has_execution_parameter(node) ||
-         call_postgres([&] { return contain_mutable_functions(node); });
+  return has_execution_parameter(node) || analyze_expression(node).is_mutable();
 }
 
 // Searches the queries among the nested lists of a scan's private fields.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/error_boundary.h"
@@ -94,7 +95,7 @@ std::optional<Datum> evaluate_constant(PlanState* node, Node* constant) {
     if (!is_value(strip_relabeling(constant))) {
       // Planning supplies default arguments, which may be volatile too.
       expression = expression_planner(expression);
-      if (contain_volatile_functions(as_node(expression))) return std::nullopt;
+      if (is_volatile_expression(expression)) return std::nullopt;
     }
     bool is_null = false;
     const Datum datum =

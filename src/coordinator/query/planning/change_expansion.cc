@@ -1,5 +1,6 @@
 #include "coordinator/query/planning/change_expansion.h"
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/planning/field_extraction.h"
 #include "coordinator/query/scan_plan.h"
@@ -158,8 +159,7 @@ void expand_call(Query* query, int entry_index, List* arguments) {
   // name.
   if (exprType(as_node(linitial(call->args))) != exprType(row_type)) return;
   const Oid table_oid = get_typ_typrelid(exprType(row_type));
-  if ((!IsA(row_type, Const) && !IsA(row_type, Param)) ||
-      contain_volatile_functions(as_node(arguments)) ||
+  if ((!IsA(row_type, Const) && !IsA(row_type, Param)) || is_volatile_expression(arguments) ||
       call_cpp([&] { return has_outer_reference(arguments); }) ||
       object_aclcheck(ProcedureRelationId, call->funcid, GetUserId(), ACL_EXECUTE) != ACLCHECK_OK ||
       !has_only_distributed_rows(table_oid)) {

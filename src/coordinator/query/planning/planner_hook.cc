@@ -16,10 +16,8 @@
 
 extern "C" {
 #include "access/xact.h"
-#include "catalog/pg_proc.h"
 #include "optimizer/paths.h"
 #include "optimizer/planner.h"
-#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
@@ -41,7 +39,7 @@ bool may_inline_set_function(Query* query) {
   return has_descendant(query, [](Node* node, Index) {
     const auto* call = as<FuncExpr>(node);
     return IsA(node, FuncExpr) && call->funcretset && call->funcid >= FirstNormalObjectId &&
-           call_postgres([&] { return func_volatile(call->funcid); }) != PROVOLATILE_VOLATILE;
+           !analyze_function(call->funcid).is_volatile();
   });
 }
 

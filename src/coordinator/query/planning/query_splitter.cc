@@ -87,7 +87,7 @@ Node* extract_columns(Node* node, void* context) {
   const auto depth = static_cast<int>(extraction.depth);
   if (depth > 0) IncrementVarSublevelsUp(value, -depth, depth);
   TargetEntry* target = tlist_member(as<Expr>(value), extraction.lower_targets);
-  if (target == nullptr || contain_volatile_functions(value)) {
+  if (target == nullptr || is_volatile_expression(value)) {
     const auto number = static_cast<AttrNumber>(list_length(extraction.lower_targets) + 1);
     target = makeTargetEntry(as<Expr>(value), number, psprintf("column%d", number), false);
     extraction.lower_targets = lappend(extraction.lower_targets, target);
@@ -164,7 +164,7 @@ bool ignores_duplicates(Query* upper) {
   const bool merges_rows =
       is_aggregated(*upper) ||
       (upper->distinctClause != NIL && !upper->hasDistinctOn && !upper->hasWindowFuncs);
-  return merges_rows && !contain_volatile_functions(as_node(upper)) && !call_cpp([&] {
+  return merges_rows && !is_volatile_expression(upper) && !call_cpp([&] {
            return has_descendant(upper, [&](Node* node, Index) {
              const auto* aggregate = as<Aggref>(node);
              return IsA(node, Aggref) && aggregate->aggdistinct == NIL &&
@@ -208,7 +208,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
         (point == SplitPoint::kLimit ||
          get_sortgroupref_clause_noerr(target->ressortgroupref, lower->groupClause) != nullptr)) {
       // The upper part evaluates the expression again, which a volatile one would show.
-      if (contain_volatile_functions(as_node(target))) return false;
+      if (is_volatile_expression(target)) return false;
       key_targets = lappend(key_targets, flatCopyTargetEntry(target));
       llast_node(TargetEntry, key_targets)->resjunk = true;
     }
@@ -281,7 +281,7 @@ void inline_ctes(Query* query) {
     const auto* cte = list_nth_node(CommonTableExpr, query->cteList, position);
     if (cte->cterefcount == 1 && cte->ctematerialized != CTEMaterializeAlways &&
         as<Query>(cte->ctequery)->commandType == CMD_SELECT &&
-        !contain_volatile_functions(cte->ctequery) &&
+        !is_volatile_expression(cte->ctequery) &&
         !call_cpp([&] { return has_locking_clause(cte->ctequery); })) {
       query->cteList = list_delete_nth_cell(query->cteList, position);
       replace_references(query, *cte);

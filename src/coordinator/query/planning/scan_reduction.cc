@@ -10,7 +10,6 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "catalog/pg_type.h"
-#include "optimizer/optimizer.h"
 #include "utils/lsyscache.h"
 #include "utils/typcache.h"
 }
@@ -184,7 +183,7 @@ bool is_repeatable_node(Node* node) {
 }  // namespace
 
 bool has_arbitrary_result(Query* query) {
-  return contain_volatile_functions(as_node(query)) || call_cpp([&] {
+  return is_volatile_expression(query) || call_cpp([&] {
            return has_descendant(query,
                                  [](Node* node, Index) { return !is_repeatable_node(node); });
          });

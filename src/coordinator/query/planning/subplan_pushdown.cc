@@ -35,7 +35,7 @@ RelOptInfo* find_subquery_relation(const PlannerInfo* root) {
 }
 
 bool is_movable_filter(Node* filter) {
-  return !contain_volatile_functions(filter) && !call_cpp([&] {
+  return !is_volatile_expression(filter) && !call_cpp([&] {
     return has_descendant(filter, [](Node* node, Index) {
       return IsA(node, Var) ? as<Var>(node)->varattno <= 0 : !is_scalar_operation(node);
     });
