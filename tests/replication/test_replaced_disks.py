@@ -99,6 +99,24 @@ def test_disk_of_another_node(cluster, tmp_path):
     assert cluster.fetch_value(BALANCE) == 0
 
 
+def test_start_ignores_the_refusal_of_the_previous_disk(start_cluster):
+    cluster = start_cluster(2)
+    create_accounts(cluster)
+    node = cluster.data_nodes[1]
+    node.kill()
+    own_disk = node.copy_disk("own_disk")
+    node.restore_disk(cluster.data_nodes[0].copy_disk())
+    run_mppctl("start", "--dir", cluster.directory, "--node", node.name, check=False)
+    assert_refused(cluster, "its disk belongs to")
+    query = r"SELECT 1 FROM pg_stat_activity WHERE query ~ '^\s*SELECT name, state, last_error'"
+    with cluster.coordinator.pause("pg_mpp dispatcher"):
+        node.restore_disk(own_disk)
+        start = run_in_background(cluster.start, node)
+        wait_until(lambda: start.done() or cluster.execute(query))
+    start.result()
+    assert cluster.fetch_value(BALANCE) == 0
+
+
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["same_epoch", "later_epoch"])
 def test_old_coordinator_disk(cluster, tmp_path, is_restarted):
     old_disk = copy_disk(cluster.coordinator, tmp_path / "old")
