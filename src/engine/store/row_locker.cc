@@ -102,9 +102,10 @@ class RowLocker {
     [[nodiscard]] bool empty() const { return by_row_id.empty() && by_origin.empty(); }
   };
 
+  // The creators of the needed versions of `origins` are at least `min_creator`.
   // The analysis cannot tell that `lock` belongs to a member.
-  void find_versions(NodeStore::Lock& lock, const RowIdSet& row_ids, const RowIdSet& origins)
-      MPP_REQUIRES(store_) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+  void find_versions(NodeStore::Lock& lock, const RowIdSet& row_ids, const RowIdSet& origins,
+                     Gxid min_creator) MPP_REQUIRES(store_) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     const auto is_relevant = [&](const TableSegment& segment) {
       return row_ids.overlaps(segment.stored->metadata) ||
              (origins.get_size() > 0 && may_hold_newer_versions(segment));
@@ -117,7 +118,7 @@ class RowLocker {
     const Table* table = store_.find_table(table_id_);
     SegmentSelection selection = row_ids.select_segments(table);
     if (table != nullptr && origins.get_size() > 0) {
-      selection.add_ids(table->get_catalog().list_stamped_segments(kInvalidGxid));
+      selection.add_ids(table->get_catalog().list_stamped_segments(min_creator));
     }
     versions_ = {};
     for (const auto& [segment_id, segment, matches] :
@@ -142,13 +143,18 @@ class RowLocker {
   void find_all_versions(NodeStore::Lock& lock) MPP_REQUIRES(store_) {
     const RowIdSet row_ids(row_ids_);
     RowIdSet origins({});
+    // A snapshot that does not see a version's deleter sees no later version either. Without this
+    // bound, each conflict would search all segments since the oldest retained snapshot.
+    Gxid min_creator = transaction_.snapshot.get_xmin();
     for (int attempt = 0;; ++attempt) {
-      find_versions(lock, row_ids, origins);
+      find_versions(lock, row_ids, origins, min_creator);
       bool is_complete = true;
       std::vector<RowId> needed_origins;
       for (const auto& [row_id, version] : versions_.by_row_id) {
         const bool is_deleted = version.deleter != kInvalidGxid;
         is_complete &= !is_deleted || origins.contains(version.identity.origin);
+        if (is_deleted && transaction_.snapshot.is_finished(version.deleter))
+          is_complete &= std::exchange(min_creator, kInvalidGxid) == kInvalidGxid;
         // Rows are being deleted while the probes run, so the last attempt covers them all.
         if (is_deleted || attempt > 0) needed_origins.push_back(version.identity.origin);
       }

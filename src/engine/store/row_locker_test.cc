@@ -153,5 +153,13 @@ TEST_F(RowLockerTest, UnknownRowCanBeReadButNotLocked) {
   EXPECT_EQ(get_sqlstate([&] { lock_row(begin(), 99, kShare); }), sqlstate::kSnapshotTooOld);
 }
 
+TEST_F(RowLockerTest, NewestVersionIsFoundWhetherOrNotTheSnapshotSeesTheUpdate) {
+  const TransactionContext early_reader{.snapshot = take_snapshot()};
+  update_all_and_commit();
+  update_all_and_commit();
+  for (const TransactionContext& reader : {early_reader, begin()})
+    EXPECT_EQ(lock_row(reader, row_id, std::nullopt, true).row_id, get_current_row_id());
+}
+
 }  // namespace
 }  // namespace mpp
