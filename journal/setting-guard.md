@@ -40,3 +40,8 @@ or if the plan has a trigger or a volatile function. Otherwise a row costs about
 - Guards in `EngineScan` and `ReadAhead` seemed sufficient. A `FOR UPDATE` cursor still returned old rows, because
   `SortedScan` reads its whole input for the lock order.
 - The comparison after the last row refused `UPDATE ... WHERE id = 1 AND cost < current_setting(...)`.
+
+## Limit
+
+With `ORDER BY` on an indexed column, PostgreSQL may scan the index and evaluate the filter for each row. pg_mpp returns the
+result of PostgreSQL's other plan, which sorts. In a comparison of 113 statements, these 4 were the only different results.
