@@ -360,6 +360,40 @@ def test_manual_update_makes_a_referenced_table_logged(upgraded):
         assert session.execute(LOOKUP_PERSISTENCE_QUERY).fetchone() == ("p",)
 
 
+@pytest.mark.previous_release
+def test_backup_with_a_table_that_cannot_become_logged_is_restored(upgraded, tmp_path):
+    start_previous_release(upgraded, release="0.2.0")
+    upgraded.execute(UNLOGGED_TABLES_BESIDE_PUBLICATION)
+    run_previous_mppctl(upgraded, "backup", "--to", tmp_path / "backup", release="0.2.0")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    shutil.rmtree(upgraded.directory)
+    layout = ("--dir", upgraded.directory, "--port", upgraded.port)
+    result = run_mppctl("restore", "--from", tmp_path / "backup", *layout)
+    assert "cannot become logged" in result.stderr
+    assert upgraded.execute("TABLE kinds") == [(1,)]
+    upgraded.execute("DROP PUBLICATION feed")
+    run_mppctl("start", "--dir", upgraded.directory)
+    assert upgraded.fetch_value(LOOKUP_PERSISTENCE_QUERY) == "p"
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_import_notices_a_shrink_by_an_earlier_release(upgraded, node_count):
+    start_previous_release(upgraded, release="0.2.0")
+    upgraded.execute("CREATE TABLE facts (id int)")
+    run_previous_mppctl(upgraded, "resize", f"--nodes={node_count}", release="0.2.0")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    upgraded.set_node_count(node_count)
+    run_mppctl("start", "--dir", upgraded.directory)
+    statement = "COPY facts FROM PROGRAM 'echo {node_index}' (ON_NODES)"
+    if node_count == 1:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="INPUT_COUNT"):
+            upgraded.execute(statement)
+    else:
+        upgraded.execute(statement)
+        assert upgraded.fetch_value("SELECT count(*) FROM facts") == 3
+
+
 def upgrade_unlogged_tables_beside_a_publication(upgraded, first_release, *later_releases):
     start_previous_release(upgraded, release=first_release)
     upgraded.execute(UNLOGGED_TABLES_BESIDE_PUBLICATION)
