@@ -14,6 +14,8 @@ The times below are single runs with three nodes on a busy machine.
 - **Fix:** `bind_condition` turns `a = b` into `hash(a) = hash(b) AND a = b`, with the operator's hash functions. The join above
   takes 12 to 64 ms. A date and a timestamp have no common hash function, and are cast instead. A type that can only be
   sorted, such as `tsvector`, is left to PostgreSQL's merge join.
+- **Regression:** `hashname` ignores the collation, so a join of `name` columns lost its case-insensitive matches, as
+  PostgreSQL's hash join does. A name is now hashed as text.
 - **Cost:** If only the coordinator can compute the hash, it runs the join, even if another key would co-locate the tables.
 - **`NOT IN`, and `IN` as a value:** Their second join searched all pairs for a NULL result, also for rows of integers. Only
   pairs with a NULL operand are compared now. The first version paired those by a boolean hash key, which sent nearly all rows

@@ -20,6 +20,8 @@ STATEMENTS = [
     "MERGE INTO accounts a USING signups s ON a.key = s.key WHEN MATCHED THEN DELETE",
 ]
 ROW_COMPARISON = "SELECT id FROM accounts WHERE (key, kind) NOT IN (SELECT key, kind FROM signups)"
+CREATE_COLLATION = """CREATE COLLATION ignore_case
+    (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"""
 
 
 def make_tables(account_key, signup_key):
@@ -46,8 +48,7 @@ def make_tables(account_key, signup_key):
 )
 def test_join_by_a_called_equality_matches_postgres(oracle, account_key, signup_key):
     oracle.execute(
-        f"""CREATE COLLATION ignore_case
-                (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        f"""{CREATE_COLLATION};
             CREATE TYPE pair AS (amount numeric, note text);
             {make_tables(account_key, signup_key)}"""
     )
@@ -55,6 +56,20 @@ def test_join_by_a_called_equality_matches_postgres(oracle, account_key, signup_
         oracle.assert_same_result(statement)
         if statement.startswith("SELECT"):
             assert is_wholly_distributed(explain(oracle.mpp, statement)), statement
+
+
+@pytest.mark.parametrize("signup_type", ["name", "text"])
+def test_join_of_names_uses_their_collation(oracle, signup_type):
+    oracle.execute(CREATE_COLLATION)
+    oracle.execute(
+        make_tables(
+            "('user' || n)::name COLLATE ignore_case",
+            f"('USER' || n)::{signup_type} COLLATE ignore_case",
+        )
+    )
+    # PostgreSQL's own hash join of names misses these rows.
+    oracle.reference.execute("SET enable_hashjoin = off")
+    assert oracle.assert_same_result(STATEMENTS[0]) == [("149",)]
 
 
 def test_date_beyond_the_timestamps_can_be_joined_with_them(oracle):

@@ -10,6 +10,7 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/typcache.h"
 }
@@ -62,11 +63,19 @@ List* make_hash_calls(const OpExpr& equality) {
       lookup_type_cache(type_oid, TYPECACHE_HASH_PROC)->hash_proc == InvalidOid) {
     return NIL;
   }
+  const auto make_call = [&](Oid function_oid, Oid result_type_oid, Node* argument) {
+    return as_node(makeFuncExpr(function_oid, result_type_oid, lappend(NIL, argument),
+                                get_typcollation(result_type_oid), equality.inputcollid,
+                                COERCE_EXPLICIT_CALL));
+  };
   List* keys = NIL;
   foreach_ptr(Node, operand, equality.args) {
-    keys = lappend(keys, makeFuncExpr(function_oids[foreach_current_index(operand)], INT4OID,
-                                      lappend(NIL, operand), InvalidOid, equality.inputcollid,
-                                      COERCE_EXPLICIT_CALL));
+    const Oid function_oid = function_oids[foreach_current_index(operand)];
+    // hashname() ignores a nondeterministic collation, but the equality of names does not.
+    keys =
+        lappend(keys, function_oid == F_HASHNAME
+                          ? make_call(F_HASHTEXT, INT4OID, make_call(F_TEXT_NAME, TEXTOID, operand))
+                          : make_call(function_oid, INT4OID, operand));
   }
   return keys;
 }
