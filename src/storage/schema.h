@@ -71,6 +71,8 @@ struct TableSchema {
   std::vector<UniqueKey> unique_keys;
   // The columns whose hash selects a row's shard. Empty for a round-robin or replicated table.
   std::vector<ColumnNumber> distribution_columns;
+  // Increases whenever `order_by` may have changed within this storage.
+  uint32_t design_version = 1;
 };
 
 }  // namespace mpp

@@ -73,16 +73,16 @@ def test_tables_keep_their_distribution_through_ddl_and_a_split(cluster):
 
 
 def advance_row_ids(cluster, next_row_id):
-    """Adds a table record with `next_row_id` for each table that has a segment record."""
+    """Sets `next_row_id` in each table record."""
     node = cluster.data_nodes[0]
-    cluster.execute(
-        "INSERT INTO mpp_internal.records"
-        " SELECT 1000000 + row_number() OVER (), '\\x0203' || table_id"
-        f"  || '\\x{struct.pack('<qQ', next_row_id, 0).hex()}'"
-        " FROM (SELECT DISTINCT substring(value FROM 3 FOR 14) AS table_id"
-        "  FROM mpp_internal.records WHERE get_byte(value, 1) = 4)",
-        node,
+    statement = (
+        "UPDATE mpp_internal.records"
+        f" SET value = overlay(value PLACING '\\x{struct.pack('<q', next_row_id).hex()}' FROM 18)"
+        " WHERE get_byte(value, 1) = 3 RETURNING true"
     )
+    # VACUUM flushes the table record.
+    cluster.execute("VACUUM counters")
+    assert cluster.execute(statement, node)
     # The next start then computes a new checksum of the records.
     cluster.execute("COMMENT ON TABLE mpp_internal.records IS NULL", node)
     cluster.restart(node)
@@ -108,7 +108,7 @@ def test_row_ids_beyond_the_range_of_a_ctid(cluster):
     assert cluster.execute(query) == [(1000, 6, 6)]
     # The split has rewritten every table record.
     counters = cluster.execute(
-        "SELECT substring(value FROM 17 FOR 8) FROM mpp_internal.records"
+        "SELECT substring(value FROM 18 FOR 8) FROM mpp_internal.records"
         " WHERE get_byte(value, 1) = 3",
         cluster.data_nodes[2],
     )

@@ -75,6 +75,9 @@ TableDescriptor build_descriptor(Relation relation) {
     table.schema.storage_id = read_storage_id(relation);
   table.schema.columns = describe_columns(RelationGetDescr(relation));
   table.schema.order_by = std::move(labels.order_by);
+  // Only DROP COLUMN changes `order_by` without a new storage, so the dropped columns are counted.
+  table.schema.design_version +=
+      RelationGetNumberOfAttributes(relation) - table.schema.columns.size();
   table.placement = choose_placement(labels.is_replicated, labels.distribution_columns);
   if (!labels.is_replicated)
     table.schema.distribution_columns = table.distribution_columns = labels.distribution_columns;

@@ -112,6 +112,7 @@ void Compactor::vacuum_table(TableId table_id, const MergePolicy& policy) {
   // Concurrent writes must not keep this going for ever.
   size_t max_merge_count = 0;
   if (const NodeStore::Lock lock = store_.acquire_lock(); store_.find_table(table_id)) {
+    if (policy.forced_design) store_.find_table(table_id)->adopt_design(*policy.forced_design);
     max_merge_count = 2 * store_.find_table(table_id)->get_segments().size();
   }
   while (max_merge_count > 0 && merge_once(table_id, policy)) --max_merge_count;

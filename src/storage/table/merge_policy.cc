@@ -271,6 +271,11 @@ MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidat
     return input.stored->metadata.max_row_id;
   });
   plan.design = policy.forced_design.value_or(plan.inputs.back().stored->metadata.design);
+  if (const TableDesign& design = table.get_design();
+      !policy.forced_design && design.version > plan.design.version) {
+    plan.design.version = design.version;
+    plan.design.order_by = design.order_by;
+  }
   plan.output_count = std::min(candidates.size(), count_outputs(row_count, byte_count, policy));
   plan.may_separate_outliers = may_separate_outliers && plan.output_count == 1 &&
                                row_count > kMaxSmallMergeRowCount &&

@@ -17,8 +17,8 @@ using Version2Format = PositionalRecordFormat<
     FirstFields<ReplicaRecord, 2>>;
 
 Record decode_version2_record(std::string_view bytes) {
-  return std::visit([](const auto& record) { return Record(record); },
-                    deserialize<Version2Record>(bytes, sqlstate::kDataCorrupted, Version2Format()));
+  auto old_record = deserialize<Version2Record>(bytes, sqlstate::kDataCorrupted, Version2Format());
+  return std::visit([](auto& record) { return Record(std::move(record)); }, old_record);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -50,12 +51,23 @@ struct PreparedRecord {
   std::vector<TableId> dropped_table_ids;
 };
 
+// The newest committed design of a table that a replica has learned of. Merges apply it to their
+// outputs, whatever design their inputs have. It affects no result.
+struct TableDesign {
+  // See TableSchema::design_version. 0 if the design is unknown.
+  uint32_t version = 0;
+  std::vector<ColumnNumber> order_by;
+
+  bool operator==(const TableDesign&) const = default;
+};
+
 // The state of a table that cannot be derived from its segments once cleanup has removed rows: the
-// next unused row id, and the bound that Table::may_have_removed_move() tests.
+// next unused row id, the bound that Table::may_have_removed_move() tests, and the design.
 struct TableRecord {
   TableId table_id;
   RowId next_row_id = 1;
   Gxid removed_move_horizon = kInvalidGxid;
+  TableDesign design;
 };
 
 // The physical design that a segment was written with.
@@ -64,8 +76,14 @@ struct SegmentDesign {
   std::vector<std::vector<ColumnNumber>> unique_keys;
   // A split hashes these columns to find the new shard of each row.
   std::vector<ColumnNumber> distribution_columns;
+  // The TableDesign::version that `order_by` belongs to.
+  uint32_t version = 0;
 
-  bool operator==(const SegmentDesign&) const = default;
+  // Ignores `version`, since a segment needs no rewrite for that alone.
+  bool operator==(const SegmentDesign& other) const {
+    return std::tie(order_by, unique_keys, distribution_columns) ==
+           std::tie(other.order_by, other.unique_keys, other.distribution_columns);
+  }
 };
 
 // What the store needs to know about a segment without reading it.

@@ -149,7 +149,8 @@ void NumberedRows::add_column(ColumnNumber column_number, Vector column) {
 
 SegmentDesign get_segment_design(const TableSchema& schema) {
   SegmentDesign design{.order_by = schema.order_by,
-                       .distribution_columns = schema.distribution_columns};
+                       .distribution_columns = schema.distribution_columns,
+                       .version = schema.design_version};
   for (const UniqueKey& key : schema.unique_keys) design.unique_keys.push_back(key.columns);
   return design;
 }

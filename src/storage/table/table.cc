@@ -52,6 +52,7 @@ void Table::restore_table(RecordId record_id, const TableRecord& record) {
   record_id_ = record_id;
   record_.next_row_id = std::max(record_.next_row_id, record.next_row_id);
   record_.removed_move_horizon = record.removed_move_horizon;
+  record_.design = record.design;
 }
 
 void Table::restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSegment> stored,
@@ -180,6 +181,7 @@ void Table::prepare(Gxid gxid) {
 
 void Table::commit(Gxid gxid) {
   visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
+    if (segment.versions.get_owner() == gxid) adopt_design(segment.stored->metadata.design);
     catalog_.release_positions(segment_id, segment.versions);
     segment.versions.commit(gxid);
     catalog_.update_rows(segment_id, *segment.stored, segment.versions);
@@ -267,6 +269,13 @@ bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {
   }
   if (needs_records && is_last_row_id_removed) write_table_record();
   return true;
+}
+
+void Table::adopt_design(const SegmentDesign& design) {
+  TableDesign new_design{design.version, design.order_by};
+  if (design.version < record_.design.version || new_design == record_.design) return;
+  record_.design = std::move(new_design);
+  write_table_record();
 }
 
 void Table::erase_all_records() {

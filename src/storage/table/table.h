@@ -94,6 +94,8 @@ class Table {
   // Replaces the inputs of all outputs, with the marks that they have now. Returns false, with
   // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);
+  // Stores a committed `design` as the TableDesign, unless that has a higher version.
+  void adopt_design(const SegmentDesign& design);
   void erase_all_records();
   // For a dropped table in a replica that the map no longer lists.
   void remove_committed_segments();
@@ -108,6 +110,7 @@ class Table {
       const DistributedSnapshot& from_snapshot, const TransactionContext& transaction) const;
 
   [[nodiscard]] TableId get_id() const { return record_.table_id; }
+  [[nodiscard]] const TableDesign& get_design() const { return record_.design; }
   std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
   [[nodiscard]] const std::map<SegmentId, TableSegment>& get_segments() const { return segments_; }
   SegmentCatalog& get_catalog() { return catalog_; }
