@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "common/error.h"
 #include "common/shard.h"
 #include "transaction/epoch.h"
@@ -27,6 +28,7 @@ struct GetNodeStateReply {
   // The newest epoch position that the node has stored, raised past every gxid that it voted for.
   // All fields are zero on a new disk.
   EpochPosition epoch;
+  ClusterVersionRange versions;
 };
 
 // Sent once the coordinator has checked the node's state. The node stores all fields in one flush.

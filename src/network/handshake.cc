@@ -19,16 +19,17 @@ using asio::ip::tcp;
 
 constexpr std::array<char, 4> kMagic = {'P', 'M', 'P', 'P'};
 
-// The first two fields are the same in all versions.
+// Releases up to 0.2.1 send a shorter message with the same first two fields.
 struct Hello {
-  static constexpr size_t kFixedFieldCount = 6;
+  static constexpr size_t kFixedFieldCount = 7;
   std::array<char, 4> magic = kMagic;
-  uint32_t version = kProtocolVersion;
+  uint32_t max_version = 0;
   NodeIndex node_index = 0;
   bool is_encryption_required = false;
   Digest nonce{};
   // From a data node, that of its connected coordinator, or zeros.
   CoordinatorIdentity coordinator;
+  uint32_t min_version = 0;
 };
 
 std::string describe_node(NodeIndex node_index) {
@@ -38,10 +39,12 @@ std::string describe_node(NodeIndex node_index) {
 
 Hello make_hello(const tcp::socket& socket, const MeshOptions& options,
                  const HandshakeOptions& handshake_options) {
-  Hello hello{.node_index = options.node_index,
+  Hello hello{.max_version = options.versions.max,
+              .node_index = options.node_index,
               .is_encryption_required = options.is_loopback_encrypted ||
                                         !socket.remote_endpoint().address().is_loopback(),
-              .coordinator = handshake_options.connected_coordinator.value_or(options.coordinator)};
+              .coordinator = handshake_options.connected_coordinator.value_or(options.coordinator),
+              .min_version = options.versions.min};
   if (RAND_bytes(hello.nonce.data(), hello.nonce.size()) != 1) {
     throw_error(sqlstate::kInternalError, "could not generate a random nonce");
   }
@@ -49,23 +52,28 @@ Hello make_hello(const tcp::socket& socket, const MeshOptions& options,
 }
 
 // The size of the message depends on the version, which is therefore checked first.
-asio::awaitable<void> read_hello(tcp::socket& socket, std::string& bytes) {
-  constexpr size_t kPrefixBytes = sizeof Hello::magic + sizeof Hello::version;
+asio::awaitable<void> read_hello(tcp::socket& socket, std::string& bytes,
+                                 ClusterVersionRange versions) {
+  constexpr size_t kPrefixBytes = sizeof Hello::magic + sizeof Hello::max_version;
   co_await asio::async_read(socket, asio::buffer(bytes, kPrefixBytes), use_awaitable);
   ByteReader reader(bytes);
   if (reader.read<decltype(Hello::magic)>() != kMagic) {
     throw_error(sqlstate::kProtocolViolation, "the peer is not a pg_mpp node");
   }
-  if (const auto version = reader.read<uint32_t>(); version != kProtocolVersion) {
+  if (const auto max_version = reader.read<uint32_t>(); max_version < versions.min) {
     throw_error(sqlstate::kProtocolViolation,
-                "the peer has protocol version {}, but this node has version {}", version,
-                kProtocolVersion);
+                "the peer has at most protocol version {}, but this node needs version {}",
+                max_version, versions.min);
   }
   co_await asio::async_read(socket, asio::buffer(bytes) + kPrefixBytes, use_awaitable);
 }
 
 void validate_hello(const Hello& peer, const Hello& own, const HandshakeOptions& options) {
   constexpr std::string_view kCode = sqlstate::kProtocolViolation;
+  if (peer.min_version > own.max_version) {
+    throw_error(kCode, "the peer needs protocol version {}, but this node has at most version {}",
+                peer.min_version, own.max_version);
+  }
   if (peer.node_index == kCandidateIndex || own.node_index == kCandidateIndex) return;
   if (const auto& connected = options.connected_coordinator;
       connected && peer.node_index == kCoordinatorIndex &&
@@ -173,7 +181,7 @@ asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOp
   const std::string own_bytes = serialize(own);
   std::string peer_bytes(own_bytes.size(), '\0');
   co_await asio::async_write(socket, asio::buffer(own_bytes), use_awaitable);
-  co_await read_hello(socket, peer_bytes);
+  co_await read_hello(socket, peer_bytes, options.versions);
   const auto peer = deserialize<Hello>(peer_bytes);
   validate_hello(peer, own, handshake_options);
 

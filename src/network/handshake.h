@@ -15,9 +15,6 @@
 
 namespace mpp {
 
-// Must change whenever the encoding of a frame, a control message or a plan changes in a release.
-inline constexpr uint32_t kProtocolVersion = 6;
-
 // The node index of a CandidateClient, which may connect to any data node.
 inline constexpr NodeIndex kCandidateIndex = kCoordinatorIndex - 1;
 

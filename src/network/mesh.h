@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "common/error.h"
 #include "network/message.h"
 
@@ -40,6 +41,8 @@ struct MeshOptions {
   bool is_loopback_encrypted = false;
   // The coordinator only.
   CoordinatorIdentity coordinator;
+  // A peer is accepted if its range overlaps this one.
+  ClusterVersionRange versions = kSupportedVersions;
 };
 
 // All callbacks run on the network thread and must not block.

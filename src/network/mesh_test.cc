@@ -31,7 +31,7 @@ using testing::Not;
 
 const auto kLoopback = asio::ip::make_address("127.0.0.1");
 // The size of the first handshake message, as README.md specifies it.
-constexpr size_t kHelloBytes = 55;
+constexpr size_t kHelloBytes = 59;
 
 // A mesh with a record of its callbacks.
 class TestNode {
@@ -401,9 +401,31 @@ TEST_P(MeshTest, WrongVersionNamesBothVersions) {
   tcp::socket socket = reservations_.front().accept();
   std::string hello(kHelloBytes, '\0');
   asio::read(socket, asio::buffer(hello));
-  hello[4] = 99;
+  hello[4] = hello[kHelloBytes - 4] = 99;
   asio::write(socket, asio::buffer(hello));
   EXPECT_THAT(peer.wait_for(&TestNode::failures)[0], HasSubstr("protocol version 99"));
+}
+
+TEST_P(MeshTest, PeersConnectOnlyIfTheirVersionRangesOverlap) {
+  MeshOptions node_options = make_options(0);
+  node_options.versions = {7, 8};
+  TestNode node(node_options);
+  const std::vector<std::pair<ClusterVersionRange, std::string>> cases = {
+      {{6, 7}, ""},
+      {{8, 9}, ""},
+      {{6, 9}, ""},
+      {{6, 6}, "needs protocol version 7"},
+      {{9, 10}, "at most protocol version 8"}};
+  for (const auto& [versions, expected_error] : cases) {
+    MeshOptions options = make_options(1);
+    options.versions = versions;
+    TestNode peer(options);
+    if (expected_error.empty()) {
+      EXPECT_EQ(peer.wait_for(&TestNode::connections)[0], 0);
+    } else {
+      EXPECT_THAT(peer.wait_for(&TestNode::failures)[0], HasSubstr(expected_error));
+    }
+  }
 }
 
 TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {

@@ -36,6 +36,8 @@ int failover_delay_ms;
 char* listen_address;
 char* secret_file;
 char* fault_directory;
+int min_cluster_version;
+int max_cluster_version;
 int peer_timeout_ms;
 bool enable_join_cache = true;
 bool is_loopback_encrypted;
@@ -111,6 +113,14 @@ void define_cluster_settings() {
                 &secret_file, "mpp_secret");
   define_string("mpp.fault_directory", "Directory that arms fault points; for tests only.",
                 &fault_directory, "");
+  define_integer("mpp.test_min_cluster_version",
+                 "Lowest cluster version that this server offers; for tests only.",
+                 &min_cluster_version, kSupportedVersions.min, kSupportedVersions.min,
+                 GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE);
+  define_integer("mpp.test_max_cluster_version",
+                 "Highest cluster version that this server offers; for tests only.",
+                 &max_cluster_version, kSupportedVersions.max, kSupportedVersions.min,
+                 GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE);
   DefineCustomBoolVariable("mpp.encrypt_loopback", "Uses TLS also between nodes on one machine.",
                            "Connections between machines always use TLS.", &is_loopback_encrypted,
                            false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
@@ -215,7 +225,12 @@ MeshOptions load_mesh_options() {
           .listen_host = listen_address,
           .secret = read_secret(),
           .peer_timeout = get_peer_timeout(),
-          .is_loopback_encrypted = is_loopback_encrypted};
+          .is_loopback_encrypted = is_loopback_encrypted,
+          .versions = get_supported_versions()};
+}
+
+ClusterVersionRange get_supported_versions() {
+  return {static_cast<uint32_t>(min_cluster_version), static_cast<uint32_t>(max_cluster_version)};
 }
 
 std::chrono::milliseconds get_peer_timeout() { return std::chrono::milliseconds(peer_timeout_ms); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/cluster_version.h"
 #include "engine/control/cluster_layout.h"
 #include "network/mesh.h"
 #include "network/stream.h"
@@ -32,6 +33,8 @@ std::chrono::milliseconds get_failover_delay();
 MeshOptions load_mesh_options();
 // mpp.peer_timeout.
 std::chrono::milliseconds get_peer_timeout();
+// Returns kSupportedVersions, unless a test makes this server act as another release.
+ClusterVersionRange get_supported_versions();
 StreamOptions get_stream_options();
 // mpp.memory_limit: what the operators of one data node may hold together.
 size_t get_memory_limit_bytes();

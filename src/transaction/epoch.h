@@ -21,6 +21,8 @@ struct EpochPosition {
   uint32_t timeline = 0;
   // The end of the last commit record in the coordinator's WAL that the node has heard of.
   uint64_t commit_position = 0;
+  // The highest active cluster version that the node has heard of. It bounds what the node writes.
+  uint32_t cluster_version = 0;
 };
 
 }  // namespace mpp

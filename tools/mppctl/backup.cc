@@ -377,8 +377,13 @@ class Backup {
                     [&](size_t index) { parts_[index].connection->fetch_value("SELECT 1"); });
     if (choose_shard_sources(pause, avoided_nodes_) != sources) throw_error("a shard has moved");
     manifest_.data_node_count = std::stoul(pause.fetch_value("SELECT count(*) FROM mpp.nodes"));
-    const auto stored_map = mpp::deserialize<mpp::ShardMap>(
-        pause.fetch_bytes("SELECT mpp.read_shard_map()", {}).value());
+    if (pause.fetch_value("SELECT to_regproc('mpp.get_cluster_version') IS NULL") == "t")
+      throw_error("the cluster has not been upgraded to {}; use the mppctl of its release",
+                  MPP_VERSION);
+    mpp::ShardMap stored_map;
+    std::tie(stored_map, manifest_.cluster_version) =
+        mpp::deserialize<std::pair<mpp::ShardMap, uint32_t>>(
+            pause.fetch_bytes("SELECT mpp.read_shard_map()", {}).value());
     const std::vector<std::string> point =
         pause
             .execute_statement(

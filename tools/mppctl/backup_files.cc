@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "common/backup_and_standby.h"
+#include "common/cluster_version.h"
 
 namespace mpp {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileSummary, byte_count, sha256)
@@ -18,11 +19,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReplica, shard_id, replica_id)
 namespace mppctl {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, consistent_at, data_node_count, settings,
-                                                directories, files, replicas)
+                                                directories, files, replicas, cluster_version)
 
 namespace {
 
-constexpr int kManifestVersion = 1;
+// Releases up to 0.2.1 wrote version 1, and refuse any other.
+constexpr int kManifestVersion = 2;
 constexpr std::chrono::seconds kProgressInterval{2};
 
 std::string compute_checksum(const nlohmann::json& content) {
@@ -75,21 +77,23 @@ Manifest read_manifest(const fs::path& backup_directory) {
     throw_error("\"{}\" is not a complete backup: could not read its {}", backup_directory.string(),
                 mpp::kManifestFileName);
   }
+  Manifest manifest;
   try {
     const auto root = nlohmann::json::parse(*text);
-    if (root.at("version") != kManifestVersion) {
-      throw_error("its version is not {}", kManifestVersion);
+    if (root.at("version") != 1 && root.at("version") != kManifestVersion) {
+      throw_error("its version is not 1 or {}", kManifestVersion);
     }
     if (root.at("sha256") != compute_checksum(root.at("content"))) {
       throw_error("its checksum does not match");
     }
-    auto manifest = root.at("content").get<Manifest>();
+    manifest = root.at("content").get<Manifest>();
     for (const std::string& name : manifest.directories) check_relative_path(name);
     for (const auto& [name, summary] : manifest.files) check_relative_path(name);
-    return manifest;
   } catch (const std::exception& error) {
     throw_error("the manifest \"{}\" is corrupt: {}", path.string(), error.what());
   }
+  mpp::check_stored_version("the backup", manifest.cluster_version, mpp::kSupportedVersions);
+  return manifest;
 }
 
 Progress::Progress(std::string action)

@@ -29,6 +29,8 @@ struct Manifest {
   std::map<std::string, mpp::FileSummary> files;
   // By part, one replica of each shard of the backup's map. Empty before release 0.2.1.
   std::map<std::string, std::set<mpp::ShardReplica>> replicas;
+  // The active cluster version. 0 before release 0.3.0.
+  uint32_t cluster_version = 0;
 
   // A data node that was down has no part.
   [[nodiscard]] bool has_part(const std::string& name) const;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "mppctl/client_access.h"
 #include "mppctl/replication.h"
 
@@ -170,7 +171,8 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
 }
 
 std::string format_settings(const Settings& settings) {
-  std::string text = fmt::format("{}\n", kSettingsHeader);
+  std::string text = fmt::format("{}\n{} {} {}\n", kSettingsHeader, kVersionRangePrefix,
+                                 mpp::kSupportedVersions.min, mpp::kSupportedVersions.max);
   for (const auto& [name, value] : settings) {
     text += fmt::format("{} = '{}'\n", name,
                         absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}, {"\n", "\\n"}}));

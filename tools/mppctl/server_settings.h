@@ -10,6 +10,8 @@ namespace mppctl {
 // The first line of a settings file. It tells which release has started the server.
 inline constexpr char kSettingsHeader[] =
     "# mppctl " MPP_VERSION " rewrites this file at every start; use its option --set.";
+// The second line continues with the bounds of that release's kSupportedVersions, since 0.3.0.
+inline constexpr char kVersionRangePrefix[] = "# Cluster versions:";
 
 // Returns the data nodes from `first_index` on, in the form of the setting mpp.data_nodes.
 std::string format_node_list(const ClusterConfig& config, size_t first_index = 0);

@@ -243,7 +243,7 @@ void start_cluster(const Options& options) {
   }
   ClusterConfig config = resolve_config(options, stored);
   if (stored) {
-    check_no_earlier_release_runs(*stored, directory);
+    check_running_releases(*stored, directory, options);
     // Release 0.1.0 has no resize, so its stored description is current on every host.
     if (is_format_upgrade_pending(*stored, directory)) check_same_node_count(*stored, config);
     keep_removed_nodes(*stored, directory, config);

@@ -3,8 +3,10 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <sstream>
 #include <thread>
 
+#include "common/cluster_version.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
@@ -273,14 +275,34 @@ bool discover_former_mirrors(ClusterConfig& config, const Options& options,
   return true;
 }
 
+// Returns the range of the release that has started `server`; {0, 0} for one before 0.3.0.
+mpp::ClusterVersionRange read_version_range(const Server& server) {
+  const std::string text = read_file(server.get_data_directory() / kSettingsFileName).value_or("");
+  const std::string_view prefix = kVersionRangePrefix;
+  mpp::ClusterVersionRange versions;
+  if (const size_t offset = text.find(prefix); offset != std::string::npos)
+    std::istringstream(text.substr(offset + prefix.size())) >> versions.min >> versions.max;
+  return versions;
+}
+
+bool runs_other_release(const Server& server) {
+  return read_first_line(server.get_data_directory() / kSettingsFileName) != kSettingsHeader &&
+         server.get_status().pid;
+}
+
 }  // namespace
 
-void check_no_earlier_release_runs(const ClusterConfig& stored, const fs::path& directory) {
+void check_running_releases(const ClusterConfig& stored, const fs::path& directory,
+                            const Options& options) {
   for (const Server& server : select_servers(stored, directory, {})) {
-    if (read_first_line(server.get_data_directory() / kSettingsFileName) != kSettingsHeader &&
-        server.get_status().pid) {
-      throw_error("node \"{}\" runs another release than {}; stop the cluster before the upgrade",
-                  server.get_node().name, MPP_VERSION);
+    if (!runs_other_release(server)) continue;
+    const std::string& name = server.get_node().name;
+    const bool is_compatible = read_version_range(server).overlaps(mpp::kSupportedVersions);
+    if (!is_compatible || options.node_names.empty() ||
+        std::ranges::count(options.node_names, name) > 0) {
+      throw_error("node \"{}\" runs another release than {}; stop the cluster before the upgrade{}",
+                  name, MPP_VERSION,
+                  is_compatible ? ", or stop and start each node with --node" : "");
     }
   }
 }

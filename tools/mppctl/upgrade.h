@@ -10,8 +10,10 @@
 
 namespace mppctl {
 
-// Throws if a server of this machine runs that another release has started.
-void check_no_earlier_release_runs(const ClusterConfig& stored, const fs::path& directory);
+// Throws if a server of this machine runs that another release has started, unless the two releases
+// share a cluster version and `options.node_names` selects only other servers.
+void check_running_releases(const ClusterConfig& stored, const fs::path& directory,
+                            const Options& options);
 
 // Returns whether this machine has a data directory or a mirror server of release 0.1.0.
 bool is_format_upgrade_pending(const ClusterConfig& stored, const fs::path& directory);

@@ -309,6 +309,11 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
     status.stream_token = role == CoordinatorRole::kStandby ? get_stream_token() : streaming_token_;
     status.is_replay_blocked = is_blocked;
+    status.max_cluster_version = get_supported_versions().max;
+    get_control_state().standby_max_version =
+        role == CoordinatorRole::kAlone && !status.state.is_attachment_enabled
+            ? UINT32_MAX
+            : observation.partner.value_or(PartnerStatus()).max_cluster_version;
     // After pg_promote(), a standby without an election record can never commit.
     const bool may_be_superseded = failover_.may_be_superseded(delays) ||
                                    status.history_state == HistoryState::kOutdated ||

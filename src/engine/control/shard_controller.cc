@@ -204,6 +204,10 @@ bool ShardController::is_node_in_use(NodeIndex node_index) const {
          });
 }
 
+void ShardController::raise_cluster_version(uint32_t version) {
+  if (version > editor_.get_next().cluster_version) editor_.edit_layout().cluster_version = version;
+}
+
 void ShardController::finish_upgrade() {
   if (editor_.get_next().is_upgrade_pending) editor_.edit_layout().is_upgrade_pending = false;
 }

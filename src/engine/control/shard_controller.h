@@ -51,6 +51,8 @@ class ShardController {
   }
   // Precondition: all nodes have answered UpgradeStorages. Until this call, nothing is decided.
   void finish_upgrade();
+  // Precondition: all servers support `version`. Does nothing unless it exceeds the active one.
+  void raise_cluster_version(uint32_t version);
   // Describes the published layout.
   [[nodiscard]] ControlSummary make_summary() const;
 

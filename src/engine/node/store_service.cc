@@ -34,6 +34,14 @@ SynchronizeNodeReply report_undecided(const Participant& participant) {
 
 constexpr uint64_t kMinRecordBudgetBytes = uint64_t{16} << 20;
 
+// Returns `versions`, unless the records of `store` are too new for them.
+ClusterVersionRange check_versions(ClusterVersionRange versions, NodeStore& store) {
+  const NodeStore::Lock lock = store.acquire_lock();
+  check_stored_version("the data node's directory", store.get_node_record().epoch.cluster_version,
+                       versions);
+  return versions;
+}
+
 }  // namespace
 
 StoreService::StoreService(const EngineOptions& options, DurableStore& durable_store,
@@ -50,6 +58,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
       builder_(files_, options.segment_file_min_rows,
                std::max(options.write_buffer_bytes, kMinRecordBudgetBytes)),
       store_(options.mesh.node_index, generate_incarnation(), durable_store, files_),
+      versions_(check_versions(options.mesh.versions, store_)),
       captures_(store_, 2 * options.mesh.peer_timeout,
                 std::bind_front(&StoreService::request_outcomes, this)),
       write_environment_{options.mesh.node_index,
@@ -174,7 +183,7 @@ GetNodeStateReply StoreService::get_node_state() {
   const NodeStore::Lock lock = store_.acquire_lock();
   const Participant& participant = store_.get_participant();
   return {participant.get_incarnation(), participant.get_vote_number(),
-          store_.get_node_record().epoch};
+          store_.get_node_record().epoch, versions_};
 }
 
 void StoreService::handle(const Requester& requester, GetNodeState /*request*/) {

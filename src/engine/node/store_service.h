@@ -65,6 +65,7 @@ class StoreService {
   SegmentFiles files_;
   SegmentBuilder builder_;
   NodeStore store_;
+  const ClusterVersionRange versions_;
   CaptureQueue captures_;
   WriteEnvironment write_environment_;
   WorkerPool build_threads_;

@@ -220,6 +220,7 @@ void NodeStore::set_epoch(EpochPosition epoch) {
     epoch.position = std::max(epoch.position, node_record_.epoch.position);
     epoch.commit_position = std::max(epoch.commit_position, node_record_.epoch.commit_position);
   }
+  epoch.cluster_version = std::max(epoch.cluster_version, node_record_.epoch.cluster_version);
   node_record_.epoch = epoch;
   write_node_record();
 }

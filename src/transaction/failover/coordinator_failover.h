@@ -35,6 +35,8 @@ struct PartnerStatus {
   bool is_replay_blocked = false;
   // Of a coordinator: covers each commit that it had acknowledged when the partner asked.
   uint64_t commit_position = 0;
+  // The highest cluster version that the server supports.
+  uint32_t max_cluster_version = 0;
 };
 
 enum class OperatorCommand : uint8_t {

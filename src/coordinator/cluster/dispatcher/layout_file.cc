@@ -89,6 +89,10 @@ ClusterLayout read_layout() {
 ClusterLayout load_layout() {
   if (read_header().payload.first_block == 0) create_layout();
   ClusterLayout layout = read_layout();
+  const ClusterVersionRange versions = get_supported_versions();
+  check_stored_version("the coordinator's data directory", layout.cluster_version, versions);
+  // No server of a release without version `versions.min` can connect to this one.
+  layout.cluster_version = std::max(layout.cluster_version, versions.min);
   // A restored cluster may have fewer copies than the original.
   if (std::filesystem::exists(kRestoredLayoutMarkerName)) {
     for (auto& targets : layout.targets) targets.resize(std::min(targets.size(), get_copy_count()));
@@ -156,7 +160,8 @@ Datum mpp_read_shard_map(FunctionCallInfo /*fcinfo*/) {
     }
     // Waits until the dispatcher has stored a layout.
     mpp::get_shard_map();
-    const std::string bytes = mpp::serialize(mpp::read_layout().map);
+    const mpp::ClusterLayout layout = mpp::read_layout();
+    const std::string bytes = mpp::serialize(std::tie(layout.map, layout.cluster_version));
     return mpp::call_postgres([&] { return mpp::make_varlena(bytes); });
   });
 }

@@ -120,7 +120,8 @@ EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
           .position = get_shared_state().durable_gxid + 1,
           .cluster_id = history_.cluster_id,
           .node_index = node_index,
-          .timeline = history_.timeline};
+          .timeline = history_.timeline,
+          .cluster_version = get_cluster_version()};
 }
 
 void NodeSupervisor::update_endpoints() {
@@ -219,6 +220,12 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
     is_superseded_ = true;
     wake_main_thread_();
   }
+  if (const uint32_t version = get_cluster_version(); !state.versions.contains(version)) {
+    return release_node(
+        node_index, fmt::format("it supports cluster versions {} to {}, but version {} is active",
+                                state.versions.min, state.versions.max, version));
+  }
+  get_node_status(node_index).max_cluster_version = state.versions.max;
   Node& node = nodes_[node_index];
   node.is_released = false;
   get_node_status(node_index).incarnation = state.incarnation;

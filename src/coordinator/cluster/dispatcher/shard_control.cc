@@ -3,6 +3,7 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
+#include "coordinator/cluster/dispatcher/version_negotiation.h"
 #include "coordinator/cluster/shared/commit_pause.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
@@ -74,6 +75,7 @@ std::chrono::milliseconds ShardControl::run_due_work() {
 
   apply_session_requests();
   update_quorum();
+  update_cluster_version();
   controller_.run_step(controller_time_);
   update_nodes();
   if (has_request || last_step_time_ >= next_summary_time_) {
@@ -147,6 +149,19 @@ void ShardControl::update_nodes() {
         std::exchange(announcements_[index], announcement) != announcement) {
       supervisor_.send({index, generation}, {.body = AnnounceShardMap{*map}});
     }
+  }
+}
+
+void ShardControl::update_cluster_version() {
+  const uint32_t active_version = get_cluster_version();
+  if (active_version < get_supported_versions().max)
+    controller_.raise_cluster_version(find_common_cluster_version());
+  // A node may have returned with an older release before the new version was published.
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const NodeStatus& status = get_node_status(index);
+    const uint32_t generation = status.get_generation();
+    if (status.is_reachable(generation) && status.max_cluster_version < active_version)
+      supervisor_.disconnect({index, generation}, "it does not support the new cluster version");
   }
 }
 

@@ -35,6 +35,7 @@ class ShardControl final : private ControlEnvironment {
   void update_quorum();
   bool try_store_layout_position(const ClusterLayout& layout);
   void update_nodes();
+  void update_cluster_version();
 
   NodeSupervisor& supervisor_;
   // The published node list.

@@ -18,6 +18,7 @@ struct PublishedMap {
   // See list_quorum_nodes().
   std::vector<NodeIndex> quorum_nodes;
   bool may_have_had_more_nodes = false;
+  uint32_t cluster_version = 0;
 };
 
 struct ControlState {
@@ -29,6 +30,9 @@ struct ControlState {
 
   // Set by the succession worker before it ends the recovery, and reset by the dispatcher.
   std::atomic<bool> is_newly_promoted = false;
+  // Set by that worker: the highest cluster version that the standby supports. It is 0 while the
+  // standby does not answer, and UINT32_MAX if the operator has detached it.
+  std::atomic<uint32_t> standby_max_version = 0;
 
   // The rest is written by sessions, which then increase this counter.
   std::atomic<uint64_t> request_count = 0;

@@ -63,6 +63,8 @@ std::shared_ptr<const ShardMap> get_shard_map() {
   return {published, &published->map};
 }
 
+uint32_t get_cluster_version() { return get_published_map()->cluster_version; }
+
 const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes; }
 
 bool may_cluster_have_shrunk() { return get_published_map()->may_have_had_more_nodes; }
@@ -71,7 +73,8 @@ void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& q
   get_control_state().published_map.write_value({layout.map,
                                                  layout.nodes,
                                                  {quorum_nodes.begin(), quorum_nodes.end()},
-                                                 may_have_had_more_nodes(layout)});
+                                                 may_have_had_more_nodes(layout),
+                                                 layout.cluster_version});
   read_cache();
 }
 

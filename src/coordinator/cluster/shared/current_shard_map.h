@@ -11,6 +11,8 @@ namespace mpp {
 // sessions and for all threads of the dispatcher. After a start of the server, a session waits for
 // the first map, and throws Error or PostgresError if there is none.
 std::shared_ptr<const ShardMap> get_shard_map();
+// Returns the active cluster version, which never decreases. Waits and throws as get_shard_map().
+uint32_t get_cluster_version();
 // Returns the nodes that it lists.
 std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map = *get_shard_map());
 // Returns the nodes of which half must store each commit's position. They are those of the map,

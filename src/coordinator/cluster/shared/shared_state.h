@@ -47,6 +47,8 @@ class NodeStatus {
   [[nodiscard]] std::string get_last_error() const;
 
   std::atomic<uint64_t> incarnation = 0;
+  // The highest cluster version that the node supported at its last handshake.
+  std::atomic<uint32_t> max_cluster_version = 0;
   // The highest vote number that the node has reported, even in a vote that no session has counted.
   std::atomic<uint64_t> vote_number = 0;
   // The highest vote number of the node that is in the coordinator's WAL. Written by the process
