@@ -23,6 +23,8 @@ TEST(ControlMessageTest, RandomInputGivesAnErrorOrAStableEncoding) {
     Message message{.payload = std::string(sizeof(uint64_t), '\0')};
     message.payload += static_cast<char>(iteration % (std::variant_size_v<ControlBody> + 1));
     const bool is_all_zero = iteration <= std::variant_size_v<ControlBody>;
+    // The field count.
+    message.payload += static_cast<char>(is_all_zero ? 0 : random() % 10);
     for (; message.payload.size() < 200;
          message.payload += is_all_zero ? '\0' : generate_byte(random)) {
       ControlMessage control;
@@ -34,7 +36,8 @@ TEST(ControlMessageTest, RandomInputGivesAnErrorOrAStableEncoding) {
       }
       decoded_types.insert(control.body.index());
       const Message encoded = encode_control_message({}, control);
-      ASSERT_EQ(encoded.payload.size(), message.payload.size());
+      // The input may spell out trailing fields that have their defaults.
+      ASSERT_LE(encoded.payload.size(), message.payload.size());
       ASSERT_EQ(encode_control_message({}, decode_control_message(encoded)).payload,
                 encoded.payload);
       break;

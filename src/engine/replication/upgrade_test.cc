@@ -41,8 +41,15 @@ void convert_to_version1(std::map<uint64_t, std::string>& records) {
     } else if (const auto* marks = std::get_if<DeletionRecord>(&record)) {
       value = encode_version1_record(5, marks->table_id.storage_id, marks->segment_id,
                                      marks->deletions, marks->moved_positions);
+    } else if (const auto* table = std::get_if<TableRecord>(&record)) {
+      value = encode_version1_record(3, table->table_id.storage_id, table->next_row_id,
+                                     table->removed_move_horizon);
     } else {
-      value[0] = 1;
+      const auto& node = std::get<NodeRecord>(record);
+      const EpochPosition& epoch = node.epoch;
+      value = encode_version1_record(0, node.vote_number, epoch.epoch_id, epoch.position,
+                                     epoch.cluster_id, epoch.node_index, epoch.timeline,
+                                     epoch.commit_position);
     }
   }
 }
