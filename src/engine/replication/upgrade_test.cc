@@ -44,6 +44,9 @@ void convert_to_version1(std::map<uint64_t, std::string>& records) {
     } else if (const auto* table = std::get_if<TableRecord>(&record)) {
       value = encode_version1_record(3, table->table_id.storage_id, table->next_row_id,
                                      table->removed_move_horizon);
+    } else if (const auto* coverage = std::get_if<CoverageRecord>(&record)) {
+      const DistributedSnapshot& floor = coverage->coverage.floor;
+      value = encode_version1_record(1, floor.xmax, floor.running_gxids, uint32_t{0});
     } else {
       const auto& node = std::get<NodeRecord>(record);
       const EpochPosition& epoch = node.epoch;

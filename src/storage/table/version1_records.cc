@@ -91,18 +91,18 @@ Record convert_record(const Version1Table& old) {
 }
 
 Record convert_record(const Version1Segment& old) {
-  return SegmentRecord{make_table_id(old.storage_id),
-                       {.row_count = old.row_count,
-                        .byte_count = old.byte_count,
-                        .decoded_byte_count = old.decoded_byte_count,
-                        .min_row_id = old.min_row_id,
-                        .max_row_id = old.max_row_id,
-                        .has_consecutive_row_ids = old.has_consecutive_row_ids,
-                        .column_set_hash = old.column_set_hash,
-                        .design = {old.order_by, old.unique_keys},
-                        .lookup_columns = old.lookup_columns,
-                        .file_name = old.file_name},
-                       old.insertions,
+  const SegmentDesign design{old.order_by, old.unique_keys};
+  SegmentMetadata metadata{.row_count = old.row_count,
+                           .byte_count = old.byte_count,
+                           .decoded_byte_count = old.decoded_byte_count,
+                           .min_row_id = old.min_row_id,
+                           .max_row_id = old.max_row_id,
+                           .has_consecutive_row_ids = old.has_consecutive_row_ids,
+                           .column_set_hash = old.column_set_hash,
+                           .design = design,
+                           .lookup_columns = old.lookup_columns,
+                           .file_name = old.file_name};
+  return SegmentRecord{make_table_id(old.storage_id), std::move(metadata), old.insertions,
                        old.bytes};
 }
 

@@ -20,7 +20,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+// Version 2 has the same content. Release 0.1.0, which reads no layout file, would accept it.
+constexpr uint32_t kFormatVersion = 3;
 
 // The content of block 0. The following blocks hold arrays of Epoch, which end at pd_lower.
 struct VotePage {
@@ -44,8 +45,8 @@ VotePage load_vote_page() {
     get_used_bytes(page) = reinterpret_cast<char*>(content.vote_numbers + node_count) - page;
     return true;
   });
-  if (result.format_version != kFormatVersion) {
-    throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not {}",
+  if (result.format_version != 2 && result.format_version != kFormatVersion) {
+    throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not 2 or {}",
                 kClusterFileNumber, result.format_version, kFormatVersion);
   }
   return result;
@@ -106,6 +107,10 @@ Gxid get_previous_epoch_next_gxid() {
 ClusterHistory begin_epoch() {
   const Gxid next_gxid = get_previous_epoch_next_gxid();
   const VotePage page = load_vote_page();
+  update_block(kClusterFileNumber, 0, true, [](Page block) {
+    auto& content = *reinterpret_cast<VotePage*>(PageGetContents(block));
+    return std::exchange(content.format_version, kFormatVersion) != kFormatVersion;
+  });
   for (NodeIndex index = 0; index < page.node_count; ++index) {
     raise_atomic(get_node_status(index).vote_number, page.vote_numbers[index]);
     raise_atomic(get_node_status(index).logged_vote_number, page.vote_numbers[index]);
