@@ -49,6 +49,12 @@ def test_subdirectories_form_no_cycle():
     assert order[0] == PurePath("common")
 
 
+def test_only_the_analysis_module_classifies_expressions():
+    pattern = re.compile(r"\b(contain_(volatile|mutable)_functions|func_volatile)\(")
+    paths = [path for path in SOURCE_DIRECTORY.rglob("*.cc") if pattern.search(path.read_text())]
+    assert {path.parent.name for path in paths} == {"analysis"}, "call analyze_expression()"
+
+
 def test_the_guides_to_the_code_name_existing_files():
     source_paths = [f"/{path}" for path in SOURCE_DIRECTORY.rglob("*")]
     for guide in ("walkthrough.md", "porting.md"):

@@ -1,8 +1,9 @@
 #include "coordinator/query/executor/scan_description.h"
 
+#include "coordinator/query/analysis/function_properties.h"
+
 extern "C" {
 #include "access/xact.h"
-#include "optimizer/optimizer.h"
 #include "utils/memutils.h"
 }
 
@@ -30,7 +31,7 @@ List* ScanDescription::get_repetition_filters() const {
 }
 
 bool ScanDescription::is_query_volatile() const {
-  return call_postgres([&] { return contain_volatile_functions(as_node(get_query())); });
+  return analyze_expression(get_query()).is_volatile();
 }
 
 void ScanDescription::replace_query(Query* query) {
