@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 
 namespace mpp {
 namespace {
@@ -19,6 +20,15 @@ DistributedSnapshot join_snapshots(const DistributedSnapshot& left,
   return joined;
 }
 
+auto get_sort_key(const DistributedSnapshot& snapshot) {
+  return std::tie(snapshot.xmax, snapshot.running_gxids);
+}
+
+bool is_listed(const std::vector<DistributedSnapshot>& sorted_snapshots,
+               const DistributedSnapshot& snapshot) {
+  return std::ranges::binary_search(sorted_snapshots, get_sort_key(snapshot), {}, get_sort_key);
+}
+
 }  // namespace
 
 bool is_covered(const LiveSnapshots& coverage, const DistributedSnapshot& snapshot) {
@@ -26,18 +36,35 @@ bool is_covered(const LiveSnapshots& coverage, const DistributedSnapshot& snapsh
          std::ranges::find(coverage.snapshots, snapshot) != coverage.snapshots.end();
 }
 
-LiveSnapshots intersect_coverage(const LiveSnapshots& left, const LiveSnapshots& right) {
+void sort_distinct_snapshots(std::vector<DistributedSnapshot>& snapshots) {
+  std::ranges::sort(snapshots, {}, get_sort_key);
+  snapshots.erase(std::ranges::unique(snapshots).begin(), snapshots.end());
+}
+
+LiveSnapshots intersect_coverage(LiveSnapshots left, LiveSnapshots right) {
+  sort_distinct_snapshots(left.snapshots);
+  sort_distinct_snapshots(right.snapshots);
   LiveSnapshots result{.floor = join_snapshots(left.floor, right.floor)};
-  const auto add_snapshots = [&](const LiveSnapshots& source, const LiveSnapshots& other) {
-    for (const DistributedSnapshot& snapshot : source.snapshots) {
-      if (is_covered(other, snapshot) && !is_covered(result, snapshot)) {
-        result.snapshots.push_back(snapshot);
-      }
-    }
-  };
-  add_snapshots(left, right);
-  add_snapshots(right, left);
+  std::ranges::set_union(left.snapshots, right.snapshots, std::back_inserter(result.snapshots), {},
+                         get_sort_key, get_sort_key);
+  std::erase_if(result.snapshots, [&](const DistributedSnapshot& snapshot) {
+    const auto covers_snapshot = [&](const LiveSnapshots& coverage) {
+      return snapshot.is_at_or_after(coverage.floor) || is_listed(coverage.snapshots, snapshot);
+    };
+    return !covers_snapshot(left) || !covers_snapshot(right) ||
+           snapshot.is_at_or_after(result.floor);
+  });
   return result;
+}
+
+Gxid find_first_reclassified_gxid(const LiveSnapshots& old_coverage,
+                                  const LiveSnapshots& new_coverage) {
+  Gxid first_gxid = UINT64_MAX;
+  for (const DistributedSnapshot& snapshot : old_coverage.snapshots) {
+    if (!is_listed(new_coverage.snapshots, snapshot))
+      first_gxid = std::min(first_gxid, snapshot.get_xmin());
+  }
+  return first_gxid;
 }
 
 VisibilityClassifier::VisibilityClassifier(const LiveSnapshots& coverage) : coverage_(coverage) {

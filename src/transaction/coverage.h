@@ -17,9 +17,18 @@ inline constexpr Gxid kFrozenGxid = 2;
 // Returns whether `coverage` protects the row versions that `snapshot` sees.
 bool is_covered(const LiveSnapshots& coverage, const DistributedSnapshot& snapshot);
 
+// Sorts `snapshots` in an unspecified total order, and removes duplicates.
+void sort_distinct_snapshots(std::vector<DistributedSnapshot>& snapshots);
+
 // Returns the coverage of exactly those snapshots that both arguments cover. A node never widens
 // its coverage, because the versions of a snapshot that was uncovered once may be gone.
-LiveSnapshots intersect_coverage(const LiveSnapshots& left, const LiveSnapshots& right);
+LiveSnapshots intersect_coverage(LiveSnapshots left, LiveSnapshots right);
+
+// Returns the lowest id that a snapshot which only `old_coverage` lists does not see, or
+// UINT64_MAX. The visibility classes of lower ids do not merge with each other. `new_coverage` is a
+// result of intersect_coverage().
+Gxid find_first_reclassified_gxid(const LiveSnapshots& old_coverage,
+                                  const LiveSnapshots& new_coverage);
 
 // Groups committed transactions into classes whose members no covered snapshot can tell apart.
 class VisibilityClassifier {

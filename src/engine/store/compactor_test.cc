@@ -29,6 +29,28 @@ TEST_F(CompactorTest, EachPinnedSnapshotKeepsOneCopy) {
   EXPECT_EQ(list_accounts(*capture()), make_accounts(0, 1000, 60));
 }
 
+TEST_F(CompactorTest, ReleasedSnapshotFreesVersionsInUnchangedSegments) {
+  insert_and_commit(make_accounts(0, 1000));
+  std::vector<DistributedSnapshot> snapshots;
+  for (int round = 0; round < 3; ++round) {
+    // The last snapshot's xmax exceeds every stamp, although it does not see the last update.
+    const TransactionContext transaction = begin();
+    snapshots.push_back(take_snapshot());
+    update_all(transaction);
+    commit(transaction);
+  }
+  for (const int released_index : {1, 1, 0}) {
+    synchronize(snapshots);
+    // The second call cleans up the segment that the first one has merged.
+    call(CompactStorage{schema});
+    call(CompactStorage{schema});
+    snapshots.erase(snapshots.begin() + released_index);
+    synchronize(snapshots);
+    call(CompactStorage{schema});
+    wait_until([&] { return get_size().dead_row_count == 1000 * snapshots.size(); });
+  }
+}
+
 TEST_F(CompactorTest, CoverageIsDurableAndNeverGrows) {
   insert_and_commit({{1, 0}});
   const DistributedSnapshot old_snapshot = take_snapshot();

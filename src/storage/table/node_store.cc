@@ -231,7 +231,10 @@ void NodeStore::raise_vote_number(uint64_t min_vote_number) {
 }
 
 void NodeStore::shrink_coverage(const LiveSnapshots& live_snapshots) {
-  coverage_ = intersect_coverage(coverage_, live_snapshots);
+  const LiveSnapshots old_coverage =
+      std::exchange(coverage_, intersect_coverage(coverage_, live_snapshots));
+  first_reclassified_gxid_ =
+      std::min(first_reclassified_gxid_, find_first_reclassified_gxid(old_coverage, coverage_));
   log_.replace_record(kCoverageRecordId, CoverageRecord{coverage_});
 }
 
@@ -253,8 +256,9 @@ void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
 void NodeStore::clean_up() {
   VisibilityClassifier classifier(coverage_);
   for (auto& [table_id, table] : tables_) {
-    if (has_replica(table_id.replica)) table.clean_up(classifier);
+    if (has_replica(table_id.replica)) table.clean_up(classifier, first_reclassified_gxid_);
   }
+  first_reclassified_gxid_ = UINT64_MAX;
 }
 
 void NodeStore::note_key_searches(TableId table_id, std::span<const ColumnSchema> columns,

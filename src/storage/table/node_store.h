@@ -202,6 +202,8 @@ class ABSL_LOCKABLE NodeStore {
   Participant participant_ ABSL_GUARDED_BY(this);
   NodeRecord node_record_ ABSL_GUARDED_BY(this);
   LiveSnapshots coverage_ ABSL_GUARDED_BY(this);
+  // The lowest result of find_first_reclassified_gxid() since the last cleanup.
+  Gxid first_reclassified_gxid_ ABSL_GUARDED_BY(this) = UINT64_MAX;
   std::map<ShardId, Replica> replicas_ ABSL_GUARDED_BY(this);
   Tables tables_ ABSL_GUARDED_BY(this);
   std::map<Gxid, Writer> writers_ ABSL_GUARDED_BY(this);

@@ -60,6 +60,16 @@ void SegmentCatalog::update_stamps(SegmentId segment_id, const RowVersions& vers
   for (auto& segment_ids : merge_candidate_ids_) segment_ids.insert(segment_id);
 }
 
+void SegmentCatalog::finish_cleanup(SegmentId segment_id, const RowVersions& versions,
+                                    const DistributedSnapshot& floor) {
+  update_stamps(segment_id, versions);
+  const auto is_finished = [&](const auto& stamp) { return floor.is_finished(stamp.first); };
+  if (std::ranges::all_of(versions.get_insertions(), is_finished) &&
+      std::ranges::all_of(versions.get_deletions(), is_finished)) {
+    cleanup_candidate_ids_.erase(segment_id);
+  }
+}
+
 void SegmentCatalog::remove_segment(SegmentId segment_id) {
   tree_.erase_segment(segment_id);
   set_stamp_range(segment_id, kFrozenGxid, kFrozenGxid);
@@ -73,6 +83,12 @@ std::vector<SegmentId> SegmentCatalog::list_stamped_segments(Gxid min_gxid) cons
     segment_ids.push_back(entry->first.second);
   }
   return segment_ids;
+}
+
+std::vector<SegmentId> SegmentCatalog::list_cleanup_candidates(Gxid min_gxid) {
+  for (const SegmentId segment_id : list_stamped_segments(min_gxid))
+    cleanup_candidate_ids_.insert(segment_id);
+  return {cleanup_candidate_ids_.begin(), cleanup_candidate_ids_.end()};
 }
 
 std::vector<SegmentId> SegmentCatalog::list_segments_stamped_between(
@@ -98,7 +114,11 @@ void SegmentCatalog::set_stamp_range(SegmentId segment_id, Gxid first_stamp, Gxi
   if (const auto entry = last_stamps_.extract(segment_id)) {
     segments_by_last_stamp_.erase({entry.mapped(), segment_id});
   }
-  if (last_stamp == kFrozenGxid) return;
+  if (last_stamp == kFrozenGxid) {
+    cleanup_candidate_ids_.erase(segment_id);
+    return;
+  }
+  cleanup_candidate_ids_.insert(segment_id);
   last_stamps_.emplace(segment_id, last_stamp);
   segments_by_last_stamp_.emplace(std::pair(last_stamp, segment_id), first_stamp);
 }

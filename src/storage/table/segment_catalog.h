@@ -28,7 +28,8 @@ class SegmentCatalog {
   void release_positions(SegmentId segment_id, const RowVersions& versions);
   void update_rows(SegmentId segment_id, const StoredSegment& stored, const RowVersions& versions);
   // Call after cleanup, which leaves the committed rows as they are.
-  void update_stamps(SegmentId segment_id, const RowVersions& versions);
+  void finish_cleanup(SegmentId segment_id, const RowVersions& versions,
+                      const DistributedSnapshot& floor);
   void remove_segment(SegmentId segment_id);
 
   // Returns all segments as they appear to a snapshot that sees exactly the committed changes.
@@ -42,6 +43,10 @@ class SegmentCatalog {
   [[nodiscard]] std::vector<SegmentId> list_segments_stamped_between(
       const DistributedSnapshot& snapshot, Gxid end_gxid) const;
 
+  // Returns the stamped segments that cleanup can change: those that have changed since their last
+  // cleanup or had a stamp beyond its floor, and those with a stamp of at least `min_gxid`.
+  std::vector<SegmentId> list_cleanup_candidates(Gxid min_gxid);
+
   // The segments that have changed since the merges of that size last dismissed them.
   [[nodiscard]] std::vector<SegmentId> list_merge_candidates(MergeSize size) const {
     const auto& segment_ids = merge_candidate_ids_[static_cast<size_t>(size)];
@@ -52,6 +57,7 @@ class SegmentCatalog {
   }
 
  private:
+  void update_stamps(SegmentId segment_id, const RowVersions& versions);
   void set_stamp_range(SegmentId segment_id, Gxid first_stamp, Gxid last_stamp);
 
   ShardId shard_id_;
@@ -60,6 +66,7 @@ class SegmentCatalog {
   absl::btree_map<SegmentId, Gxid> last_stamps_;
   // The value is the lowest unfrozen stamp.
   absl::btree_map<std::pair<Gxid, SegmentId>, Gxid> segments_by_last_stamp_;
+  absl::btree_set<SegmentId> cleanup_candidate_ids_;
   std::array<absl::btree_set<SegmentId>, 2> merge_candidate_ids_;
 };
 

@@ -211,16 +211,16 @@ void Table::abort(Gxid gxid) {
   locks_.release_locks(gxid);
 }
 
-void Table::clean_up(VisibilityClassifier& classifier) {
+void Table::clean_up(VisibilityClassifier& classifier, Gxid first_reclassified_gxid) {
   bool has_record_changed = false;
-  for (const SegmentId segment_id : catalog_.list_stamped_segments(kInvalidGxid)) {
+  for (const SegmentId segment_id : catalog_.list_cleanup_candidates(first_reclassified_gxid)) {
     TableSegment& segment = segments_.at(segment_id);
     if (segment.versions.get_owner() != kInvalidGxid) continue;
     if (segment.versions.clean_up(classifier)) {
       record_.removed_move_horizon = classifier.get_floor().xmax;
       has_record_changed = true;
     }
-    catalog_.update_stamps(segment_id, segment.versions);
+    catalog_.finish_cleanup(segment_id, segment.versions, classifier.get_floor());
     if (segment.versions.get_dead_count() == segment.stored->metadata.row_count) {
       remove_segment(segment_id);
       has_record_changed = true;

@@ -90,7 +90,8 @@ class Table {
   void abort(Gxid gxid);
 
   // Finds the versions that no covered snapshot sees, and removes segments that have no others.
-  void clean_up(VisibilityClassifier& classifier);
+  // See find_first_reclassified_gxid() for `first_reclassified_gxid`.
+  void clean_up(VisibilityClassifier& classifier, Gxid first_reclassified_gxid);
   // Replaces the inputs of all outputs, with the marks that they have now. Returns false, with
   // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);

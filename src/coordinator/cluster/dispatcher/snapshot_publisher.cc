@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <fstream>
-#include <tuple>
 
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "postgres/error_boundary.h"
+#include "transaction/coverage.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -151,10 +151,7 @@ std::optional<LiveSnapshots> SnapshotPublisher::collect_live_snapshots() {
   call_postgres([] { StartTransactionCommand(); });
   add_snapshots(collect_retained_snapshots(live));
   call_postgres([] { CommitTransactionCommand(); });
-  std::ranges::sort(live.snapshots, {}, [](const DistributedSnapshot& snapshot) {
-    return std::tie(snapshot.xmax, snapshot.running_gxids);
-  });
-  live.snapshots.erase(std::ranges::unique(live.snapshots).begin(), live.snapshots.end());
+  sort_distinct_snapshots(live.snapshots);
   return live;
 }
 
