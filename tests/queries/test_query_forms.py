@@ -1,4 +1,4 @@
-"""Each form of SELECT gives PostgreSQL's result, and runs where docs/sql.md says."""
+"""Each form of SELECT gives PostgreSQL's result, and runs where docs/pushdown.md says."""
 
 import functools
 from collections import Counter

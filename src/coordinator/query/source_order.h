@@ -1,7 +1,7 @@
 #pragma once
 
 // Whether the rows that a statement writes or locks have an order, on which its outcome may depend.
-// The rules are those of "Order of rows" in docs/sql.md.
+// The rules are those of "Order of rows" in docs/compatibility.md.
 
 #include "coordinator/query/analysis/postgres_tree.h"
 
