@@ -21,6 +21,8 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 
 - [Row versions on a data node](row-versions.md)
 - [Protecting every snapshot from cleanup](live-snapshots.md)
+- [Retained snapshots](retained-snapshots.md)
+- [Scanning the changes between two snapshots](change-scans.md)
 - [UPDATE, DELETE and row locks](row-locks.md)
 - [Commit, recovery and replaced disks](commit-and-recovery.md)
 - [Shards and voting replicas on the data node](shard-replication.md)
@@ -49,6 +51,8 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Getting from a PostgreSQL query to the engine](query-binding.md)
 - [The optimizer](optimizer.md)
 - [Keeping PostgreSQL's errors, values and orders in rewrites](rewrite-semantics.md)
+- [One analysis of what a function can do](function-properties.md)
+- [Detecting a changed setting at run time](setting-guard.md)
 - [Computing a repeated subplan once](shared-plans.md)
 - [Aggregating only the groups below a LIMIT](group-pruning.md)
 - [Keeping reports on the data nodes](query-cliffs.md)

@@ -1,7 +1,7 @@
 # Bugs
 
-Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones are the README's
-[known issues](../../docs/known-issues.md).
+Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones, and the open parts of
+others, are the [known issues](../../docs/known-issues.md).
 
 - [A query in the message of a cursor skipped admission](admission_cursor.md)
 - [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)
@@ -91,7 +91,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An import loaded a part of an export, or files of two exports](export_after_shrink.md)
 - [An export's program saw a normal end of partial input](export_program_sees_end.md)
 - [An export to a write-only directory failed](export_unreadable_directory.md)
-- [An import omits a removed node's file if the export has no stamps (open)](export_without_stamps_after_shrink.md)
+- [An import omits a removed node's file if the export has no stamps](export_without_stamps_after_shrink.md)
 - [The nodes stored the position of an asynchronous commit](failed_commit_prepared.md)
 - [FETCH 0 crashed the coordinator](fetch_zero_crash.md)
 - [A follower never reclaimed deleted wide rows](follower_keeps_dead_rows.md)
@@ -139,6 +139,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
 - [A node that had lost its records removed the last intact copy of a file](lost_records_remove_intact_files.md)
+- [A lost disk beside a stopped node left a shard unusable](lost_shard.md)
 - [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
 - [A cluster started with a limit of open files that allowed no session](low_file_limit_fails_every_query.md)
 - [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
@@ -150,6 +151,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A long computation in a nested PL/pgSQL call stopped cleanup](nested_computation_stops_cleanup.md)
 - [A nested function was translated for its first search path only](nested_function_search_path.md)
 - [ON_NODES used an outdated node list](node_count_after_shrink.md)
+- [Joins and lists by a non-native equality compared all pairs](nondeterministic_collation_join.md)
 - [A volatile function was not called for rows that OFFSET skips](offset_evaluates_skipped_rows.md)
 - [An old disk could lack a commit from an outage of most data nodes](old_disk_after_node_outage.md)
 - [An old coordinator disk asked only nodes that had left the map](old_disk_after_sequential_node_losses.md)
@@ -209,6 +211,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A file that the leader had removed counted as verified](removed_file_counts_as_verified.md)
 - [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A repeated SQL function computes its unused columns](repeated_function_evaluates_unused_column.md)
+- [Two calls of a locking SQL function failed](repeated_locking_function.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
 - [A removed node that ran again displaced its successor](replaced_node_returns.md)
@@ -237,6 +240,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
 - [DROP DATABASE emptied the tables of another database](reused_storage_id.md)
 - [An older snapshot sees a table that has become a heap table as empty](rewrite_to_heap_hides_rows.md)
+- [Two differences that are PostgreSQL's own behavior](rollup_and_merge_leads.md)
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
 - [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
 - [Salvaged files kept a node from regaining its replicas](salvaged_files_block_copies.md)
@@ -256,6 +260,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Slow string kernels blocked a node and ignored cancellation](slow_string_kernel.md)
 - [A smart shutdown refused all clients without a failover](smart_shutdown_blocks_failover.md)
 - [A subquery that the coordinator runs fails when it is planned by itself](source_planning_error.md)
+- [A sort on the coordinator lost the order of a subquery](spilled_sort_loses_subquery_order.md)
 - [A split lost and duplicated rows of a table whose distribution column was dropped](split_after_dropped_key.md)
 - [A split changed the ctids within a transaction](split_changes_ctid.md)
 - [After a split, an UPDATE took concurrently updated rows for deleted](split_loses_update.md)
@@ -263,6 +268,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A CTE with a stable function was computed twice](stable_function_in_copied_plan.md)
 - [Two calls of a stable function in one PL/pgSQL expression can differ](stable_function_in_simple_expression.md)
 - [A stable function pruned partitions by another row than it filtered by](stable_function_prunes_other_partition.md)
+- [A stable function reordered the rows of a window](stable_function_reorders_window.md)
 - [A stable function failed for a row that it did not read](stable_into_unreached_error.md)
 - [A lateral subquery with LIMIT lost its order in a stable function](stable_lateral_top_n.md)
 - [A stable function returned the least element instead of the first](stable_limit_set_function.md)
@@ -272,7 +278,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
 - [A stalled standby accepted a dropped or revoked role](stalled_standby_accepts_dropped_role.md)
-- [A stalled standby ignores a new cast between built-in types (open)](stalled_standby_ignores_new_cast.md)
+- [A stalled standby ignores a new cast between built-in types](stalled_standby_ignores_new_cast.md)
 - [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
@@ -282,11 +288,13 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A node with an empty or old disk confirmed a standby's stale read](standby_read_confirmed_by_replaced_disk.md)
 - [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
+- [A start reported the refusal of a node's previous disk](start_reports_outdated_refusal.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
 - [A planned stop beside a cut link fails statements (open)](stop_beside_cut_link.md)
 - [`mppctl stop --node` stopped the last copy of the replicated tables](stop_ignores_replicated_shard.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
-- [A subquery below a coordinator join computes its unused columns (open)](subplan_computes_unused_column.md)
+- [A subplan computed rows and columns that its reader excludes](subplan_computes_unused_column.md)
+- [The parts of a statement read different partitions](subplans_see_different_partitions.md)
 - [A subscription could not search a domain over an enum](subscription_enum_domain_index.md)
 - [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
 - [A subtransaction in a parallel plan crashed the coordinator](subtransaction_in_parallel_mode.md)

@@ -1,6 +1,6 @@
 # A subplan computed rows and columns that its reader excludes
 
-- **Found by:** The independent review of queries, and cases from public bug reports.
+- **Found by:** A review of the query code, and cases from public bug reports.
 - **Symptom:** A division by zero in a grouped, sorted, DISTINCT or window view, if PostgreSQL's executor reads it, as in
   a single-row write. The column was unused, or the row was excluded by WHERE, a join equality or a correlation.
 - **Cause:** The subquery becomes an `MppQuery` before PostgreSQL's planner derives filters and finds unused columns.
