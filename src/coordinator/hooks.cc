@@ -85,6 +85,7 @@ void call_if_set(auto hook, auto... arguments) {
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
   redirect_utility_size_functions(query->utilityStmt);
+  track_row_types(query);
 }
 
 bool needs_function_hook(Oid function_oid) {

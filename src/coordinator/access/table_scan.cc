@@ -95,8 +95,9 @@ class TableScan {
   }
 
   // Makes the next query a change scan.
-  void select_changes(const ChangeRequest& request) {
-    const TableHistory history(request, list_table_members(request.table_oid), snapshot_);
+  void select_changes(const ChangeRequest& request, const List* range_table) {
+    const TableHistory history(request, list_planned_members(request.table_oid, range_table),
+                               snapshot_);
     changed_versions_ = history.select_versions(
         relation_, describe_visible_table(relation_, snapshot_)->schema.storage_id);
   }
@@ -279,7 +280,7 @@ bool begin_sampled_block(TableScanDesc descriptor, SampleScanState* state) {
   if (get_scan(descriptor).is_started()) return false;
   call_cpp([&] {
     if (const auto request = find_change_request(*state))
-      get_scan(descriptor).select_changes(*request);
+      get_scan(descriptor).select_changes(*request, state->ss.ps.state->es_range_table);
   });
   return true;
 }

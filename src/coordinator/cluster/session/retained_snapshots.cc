@@ -83,12 +83,9 @@ void check_read_partitions(const InheritanceLinks& links) {
   std::ranges::set_symmetric_difference(links, read_inheritance(LatestSnapshot().get()),
                                         std::back_inserter(changed_links));
   for (const auto& [child_oid, parent_oid] : changed_links) {
-    if (!call_postgres(
+    if (call_postgres(
             [&] { return CheckRelationOidLockedByMe(parent_oid, AccessShareLock, true); }))
-      continue;
-    throw Error(sqlstate::kSerializationFailure,
-                "could not serialize access due to a concurrent change of partitions", {},
-                "Retry the transaction.");
+      throw_concurrent_partition_change();
   }
 }
 
@@ -142,6 +139,12 @@ void drop_entries(std::span<const SnapshotKey> keys) {
 
 }  // namespace
 
+void throw_concurrent_partition_change() {
+  throw Error(sqlstate::kSerializationFailure,
+              "could not serialize access due to a concurrent change of partitions", {},
+              "Retry the transaction.");
+}
+
 SnapshotKey make_named_snapshot_key(std::string_view name) {
   if (name.empty())
     throw Error(sqlstate::kInvalidParameterValue, "snapshot name must not be empty");
@@ -161,7 +164,7 @@ void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot) {
                             .creation_time = GetCurrentTimestamp(),
                             .creator = make_command_stamp()};
   const InheritanceLinks links = read_inheritance(snapshot);
-  if (IsolationUsesXactSnapshot()) check_read_partitions(links);
+  check_read_partitions(links);
   update_retained_snapshots([&](SnapshotEntries& entries) {
     hit_fault_point("snapshot_before_registration");
     check_snapshot_count(entries, key);

@@ -26,6 +26,9 @@ struct RetainedSnapshot {
   InheritanceLinks inheritance;
 };
 
+// For a statement whose partitions differ from those in its snapshot.
+[[noreturn]] void throw_concurrent_partition_change();
+
 // Returns the key of a user's snapshot in the current database. Throws if `name` is empty or too
 // long.
 SnapshotKey make_named_snapshot_key(std::string_view name);

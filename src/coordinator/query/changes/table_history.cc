@@ -6,7 +6,11 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_inherits.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rls.h"
 }
@@ -26,8 +30,49 @@ absl::flat_hash_set<Oid> collect_past_members(Oid table_oid, const RetainedSnaps
   return member_oids;
 }
 
+// Returns the table and the descendants that it has in `snapshot`, without pending detachments.
+std::vector<Oid> list_visible_members(Oid table_oid, Snapshot snapshot) {
+  const OpenRelation catalog(InheritsRelationId);
+  std::vector<Oid> member_oids = {table_oid};
+  absl::flat_hash_set<Oid> known_oids;
+  call_postgres([&] {
+    for (size_t index = 0; index < member_oids.size(); ++index) {
+      ScanKeyData key;
+      ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
+                  ObjectIdGetDatum(member_oids[index]));
+      SysScanDesc scan =
+          systable_beginscan(catalog.get(), InheritsParentIndexId, true, snapshot, 1, &key);
+      while (HeapTuple tuple = systable_getnext(scan)) {
+        const auto* link = static_cast<Form_pg_inherits>(GETSTRUCT(tuple));
+        if (!link->inhdetachpending && known_oids.insert(link->inhrelid).second)
+          member_oids.push_back(link->inhrelid);
+      }
+      systable_endscan(scan);
+    }
+  });
+  return member_oids;
+}
+
+// Returns false for a partitioned table, and for another session's temporary table.
+bool may_have_readable_rows(Oid member_oid) {
+  return call_postgres([&] {
+    return get_rel_relkind(member_oid) != RELKIND_PARTITIONED_TABLE &&
+           !isOtherTempNamespace(get_rel_namespace(member_oid));
+  });
+}
+
 const char* find_table_name(Oid table_oid) {
   return call_postgres([&] { return get_rel_name(table_oid); });
+}
+
+// A statement takes its snapshot after planning, so the snapshot may have a newer partition. If the
+// statement retained that snapshot, no later change scan would report the partition's rows.
+void check_visible_members_are_scanned(Oid table_oid, const absl::flat_hash_set<Oid>& scanned_oids,
+                                       Snapshot reader) {
+  for (const Oid member_oid : list_visible_members(table_oid, reader)) {
+    if (!scanned_oids.contains(member_oid) && may_have_readable_rows(member_oid))
+      throw_concurrent_partition_change();
+  }
 }
 
 }  // namespace
@@ -35,6 +80,17 @@ const char* find_table_name(Oid table_oid) {
 List* list_table_members(Oid table_oid) {
   const OpenRelation table(table_oid);
   return call_postgres([&] { return find_all_inheritors(table_oid, AccessShareLock, nullptr); });
+}
+
+List* list_planned_members(Oid table_oid, const List* range_table) {
+  absl::flat_hash_set<Oid> planned_oids;
+  foreach_node(RangeTblEntry, entry, range_table) planned_oids.insert(entry->relid);
+  List* member_oids = list_table_members(table_oid);
+  foreach_oid(member_oid, member_oids) {
+    if (!planned_oids.contains(member_oid))
+      member_oids = foreach_delete_current(member_oids, member_oid);
+  }
+  return member_oids;
 }
 
 Oid find_local_member(const List* member_oids) {
@@ -75,6 +131,7 @@ TableHistory::TableHistory(ChangeRequest request, const List* member_oids, Snaps
     check_members_remain(to_member_oids_, scanned_oids, *request_.to_snapshot);
   }
   check_members_remain(from_member_oids_, to_member_oids_, request_.from_snapshot);
+  if (!to_snapshot_) check_visible_members_are_scanned(request_.table_oid, scanned_oids, reader);
 }
 
 VersionRange TableHistory::select_versions(Relation member, StorageId storage_id) const {
@@ -97,10 +154,7 @@ VersionRange TableHistory::select_versions(Relation member, StorageId storage_id
 void TableHistory::check_members_remain(const OidSet& earlier_oids, const OidSet& later_oids,
                                         std::string_view snapshot_name) const {
   for (const Oid member_oid : earlier_oids) {
-    // A partitioned table has no rows of its own.
-    if (later_oids.contains(member_oid) ||
-        call_postgres([&] { return get_rel_relkind(member_oid); }) == RELKIND_PARTITIONED_TABLE)
-      continue;
+    if (later_oids.contains(member_oid) || !may_have_readable_rows(member_oid)) continue;
     const char* name = find_table_name(member_oid);
     throw_missing_history(
         name == nullptr

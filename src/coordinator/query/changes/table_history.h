@@ -12,6 +12,8 @@ namespace mpp {
 
 // The table and its descendants. The first element is the table. Locks all of them.
 List* list_table_members(Oid table_oid);
+// The same, without those that a plan's `range_table` lacks because they were attached later.
+List* list_planned_members(Oid table_oid, const List* range_table);
 
 // Returns a member that has or computes rows outside the data nodes, or InvalidOid.
 Oid find_local_member(const List* member_oids);

@@ -1,5 +1,7 @@
 #include "coordinator/query/planning/change_expansion.h"
 
+#include <absl/base/no_destructor.h>
+
 #include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/planning/field_extraction.h"
@@ -17,8 +19,10 @@ extern "C" {
 #include "parser/parsetree.h"
 #include "rewrite/rewriteHandler.h"
 #include "rewrite/rewriteManip.h"
+#include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
@@ -41,11 +45,9 @@ FuncExpr* get_call(const RangeTblEntry& entry) {
   return as<FuncExpr>(linitial_node(RangeTblFunction, entry.functions)->funcexpr);
 }
 
-// Returns the three positional arguments if `entry` is only a call of mpp.get_changes, else NIL.
-List* find_change_arguments(const RangeTblEntry& entry) {
-  if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1 || entry.funcordinality)
-    return NIL;
-  const FuncExpr* call = get_call(entry);
+// Returns the three positional arguments if `node` is a call of mpp.get_changes, else NIL.
+List* find_call_arguments(Node* node) {
+  const auto* call = as<FuncExpr>(node);
   if (!IsA(call, FuncExpr) || call->funcid < FirstNormalObjectId) return NIL;
   HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(call->funcid));
   if (function == nullptr) return NIL;
@@ -58,6 +60,13 @@ List* find_change_arguments(const RangeTblEntry& entry) {
   }
   ReleaseSysCache(function);
   return arguments;
+}
+
+// Returns NIL unless `entry` consists of only such a call.
+List* find_change_arguments(const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1 || entry.funcordinality)
+    return NIL;
+  return find_call_arguments(as_node(get_call(entry)));
 }
 
 bool collect_calls(Node* node, void* context) {
@@ -204,7 +213,39 @@ bool expand_calls(Node* node, void* context) {
   return false;
 }
 
+// The tables whose row types this session has passed to mpp.get_changes.
+absl::NoDestructor<absl::flat_hash_set<Oid>> tracked_table_oids;
+uint32 tracked_function_hash = 0;
+
+uint32 hash_function_oid(Oid function_oid) {
+  return GetSysCacheHashValue1(PROCOID, ObjectIdGetDatum(function_oid));
+}
+
+// Invalidates all cached statements that call mpp.get_changes.
+void handle_table_invalidation(Datum /*argument*/, Oid table_oid) {
+  if (tracked_table_oids->contains(table_oid))
+    CallSyscacheCallbacks(PROCOID, tracked_function_hash);
+}
+
+bool track_calls(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query))
+    return query_tree_walker_impl(as<Query>(node), track_calls, context, QTW_IGNORE_JOINALIASES);
+  if (const List* arguments = find_call_arguments(node)) {
+    const Oid table_oid = get_typ_typrelid(exprType(as_node(linitial(arguments))));
+    tracked_function_hash = hash_function_oid(as<FuncExpr>(node)->funcid);
+    if (tracked_table_oids->empty()) CacheRegisterRelcacheCallback(handle_table_invalidation, 0);
+    call_cpp([&] { tracked_table_oids->insert(table_oid); });
+  }
+  return expression_tree_walker_impl(node, track_calls, context);
+}
+
 }  // namespace
+
+void track_row_types(Query* statement) {
+  if (statement->utilityStmt != nullptr) statement = UtilityContainsQuery(statement->utilityStmt);
+  track_calls(as_node(statement), nullptr);
+}
 
 Oid expand_change_calls(Query* statement) {
   ChangeCalls calls;
@@ -216,7 +257,7 @@ Oid expand_change_calls(Query* statement) {
 void add_change_dependencies(PlannedStmt* plan, Oid function_oid) {
   PlanInvalItem* item = makeNode(PlanInvalItem);
   item->cacheId = PROCOID;
-  item->hashValue = GetSysCacheHashValue1(PROCOID, ObjectIdGetDatum(function_oid));
+  item->hashValue = hash_function_oid(function_oid);
   plan->invalItems = lappend(plan->invalItems, item);
   plan->dependsOnRole = true;
 }

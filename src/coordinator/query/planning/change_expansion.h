@@ -16,6 +16,10 @@ namespace mpp {
 // FROM.
 Oid expand_change_calls(Query* statement);
 
+// Makes the plan cache repeat the parse analysis of `statement` after DDL on a table whose changes
+// it reads. PostgreSQL records no dependency on the table in NULL::table_name.
+void track_row_types(Query* statement);
+
 // Makes the plan cache discard `plan` when the role or the function changes.
 void add_change_dependencies(PlannedStmt* plan, Oid function_oid);
 
