@@ -16,6 +16,7 @@ later row. Conditions are also compared after the last row, because the new valu
 |---|---|
 | PostgreSQL also computes the expression before its first row | `StreamedExpressions` omits the inputs of sorts and aggregates, uncorrelated subqueries, index conditions, lookups by a unique key and unused columns |
 | `now() - interval '1 day'` counted as reading 18 settings, among them `search_path` | Date and time functions read only their own settings |
+| `concat(name, id)` counted as reading `search_path`, which a loop over tenants sets | With arguments of scalar types, such functions read only the settings of formats |
 | The reads of `get_tenant()` are unknown, and an audit trigger sets something else | A call without a column is evaluated again after any change, and only another value is an error |
 
 PostgreSQL has no hook or counter for a changed setting, and `get_guc_variables()` sorts all of them. For "any setting",
@@ -45,3 +46,7 @@ or if the plan has a trigger or a volatile function. Otherwise a row costs about
 
 With `ORDER BY` on an indexed column, PostgreSQL may scan the index and evaluate the filter for each row. pg_mpp returns the
 result of PostgreSQL's other plan, which sorts. In a comparison of 113 statements, these 4 were the only different results.
+- A query seemed to contain no placeholder. One below a PostgreSQL source raised XX000, in 4% of 31,000 random statements that
+  read a view from a write, a cursor or a volatile function. The guard now examines the placeholder's query.
+- An immutable function seemed to read no setting. The output functions of floats and `bytea` do, and so can a default
+  argument or the support function of an aggregate.

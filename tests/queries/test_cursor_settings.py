@@ -155,6 +155,9 @@ def test_subquery_of_a_cursor_follows_a_changed_setting(orders):
         ("created_at::date = '2026-01-31'", "TimeZone", "'Asia/Tokyo'"),
         ("get_day(created_at) = '2026-01-31'", "TimeZone", "'Asia/Tokyo'"),
         ("created_at::text LIKE '2026%'", "DateStyle", "German"),
+        ("(id / 3::float8)::text <> ''", "extra_float_digits", "-5"),
+        ("int4send(id)::text <> ''", "bytea_output", "escape"),
+        ("concat(id, id::regclass) <> ''", "search_path", "pg_catalog"),
         ("current_user::text > id::text", "role", "pg_read_all_data"),
         ("current_setting('app.new', true) IS NULL OR id < 0", "app.new", "1"),
         ("current_setting(lower('APP.NEW'), true) IS NULL OR id < 0", "app.new", "1"),
@@ -181,6 +184,7 @@ def test_cursor_ignores_a_setting_that_its_remaining_rows_do_not_read(orders):
         (f"WHERE {REGION} > id::text", f"{south}; SET LOCAL app.region = 'north'"),
         ("WHERE get_region() > id::text", "SET LOCAL app.progress = 1"),
         ("WHERE created_at < now() + interval '99 years'", "SET LOCAL search_path = pg_catalog"),
+        ("WHERE concat('a', id) <> 'b'::text || id", "SET LOCAL search_path = pg_catalog"),
         (f"WHERE {REGION} > id::text ORDER BY id", south),
         (f"WHERE {REGION} > id::text GROUP BY quantity, id", south),
         (f"WHERE (SELECT {REGION}) > id::text", south),
@@ -189,3 +193,16 @@ def test_cursor_ignores_a_setting_that_its_remaining_rows_do_not_read(orders):
         orders.execute(f"BEGIN; DECLARE report CURSOR FOR {query}; FETCH report; {change}")
         orders.assert_same_result(f"FETCH ALL report /* {query} */")
         orders.execute("ROLLBACK")
+
+
+def test_cursor_checks_a_subplan_below_another_subplan(orders):
+    """The subquery's select list and its FROM clause become separate subplans."""
+    orders.execute(
+        "CREATE FUNCTION copy_value(bigint) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'"
+    )
+    query = f"""
+        SELECT order_count FROM copy_value(0) minimum JOIN (
+            SELECT (SELECT count(*) FROM orders WHERE id = o.id + 1) AS order_count
+            FROM orders o WHERE {REGION} > id::text) ON order_count >= minimum"""
+    orders.assert_same_result(query)
+    assert_fetch_is_refused(orders.mpp, query, "SET LOCAL app.region = 'south'", "app.region")

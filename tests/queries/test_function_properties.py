@@ -42,6 +42,15 @@ def test_indirect_read_of_a_setting_is_detected(orders):
         ("CREATE CAST (int AS text) WITH FUNCTION get_region", "result := cost::text"),
         (f"CREATE FUNCTION read_name() RETURNS text RETURN {REGION}", "result := read_name()"),
         (
+            f"CREATE FUNCTION copy_name(text = {REGION}) RETURNS text IMMUTABLE RETURN $1",
+            "result := copy_name()",
+        ),
+        (
+            "CREATE AGGREGATE find_region(int)"
+            " (SFUNC = int4pl, STYPE = int, FINALFUNC = get_region)",
+            "SELECT find_region(cost) INTO result",
+        ),
+        (
             "CREATE FUNCTION read_view() RETURNS text STABLE RETURN (TABLE current_region)",
             "result := read_view()",
         ),

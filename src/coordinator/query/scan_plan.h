@@ -53,6 +53,11 @@ T* get_field(const List* fields, int field) {
   return as<T>(list_nth(fields, field));
 }
 
+// Returns the custom_private list of the subplan that `entry` is the placeholder of, or NIL.
+inline List* get_placeholder_fields(const RangeTblEntry& entry) {
+  return entry.rtekind == RTE_NAMEDTUPLESTORE ? entry.values_lists : NIL;
+}
+
 inline List* make_list(std::initializer_list<void*> elements) {
   List* list = NIL;
   for (void* element : elements) list = lappend(list, element);

@@ -14,7 +14,8 @@ constexpr BuiltinFunction kBuiltinFunctions[] = {
      kShippable, kFormatSettings},
     {"timestamp date_ extract_ make_timestamp", kShippable, kTimeZoneSettings},
     {"text_concat text_format to_json row_to_json json_build_ jsonb_build_ array_to_text",
-     kShippable, kBuiltinInputSettings},
+     kShippable, kBuiltinInputSettings, true},
+    {"anytextcat textanycat quote_", kOther, kBuiltinInputSettings, true},
     {"now statement_timestamp current_database pgsql_version pg_backend_pid pg_current_xact_id "
      "pg_typeof pg_column_size pg_trigger_depth inet_ system_user",
      kOther, kNoSettings},
@@ -24,7 +25,7 @@ constexpr BuiltinFunction kBuiltinFunctions[] = {
      "websearch_to_ts ts_headline ts_match_",
      kOther, kFormatSettings},
     {"current_user session_user pg_has_role", kOther, kRoleSettings},
-    {"any textanycat quote_ array_ enum_ record_ range_ multirange_ json aggregate_dummy reg "
+    {"any array_ enum_ record_ range_ multirange_ json aggregate_dummy reg "
      "to_reg text_regclass format_type has_ current_schema pg_convert length_in_encoding",
      kOther, kBuiltinInputSettings},
     {"table_to_xml schema_to_xml database_to_xml", kRunsQuery},

@@ -27,6 +27,8 @@ struct BuiltinFunction {
   Kind kind = kOther;
   // Applies to stable functions.
   SettingGroups read_settings = kAllSettings;
+  // The function reads settings only through the output functions of its arguments' types.
+  bool prints_arguments = false;
 };
 
 // Returns the first entry that has a prefix of `symbol`, or a default-constructed one.

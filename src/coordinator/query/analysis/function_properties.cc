@@ -10,7 +10,9 @@ extern "C" {
 #include "access/htup_details.h"
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
+#include "parser/parse_coerce.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -55,6 +57,11 @@ constexpr NodeTag kQueryStructureTags[] = {T_Aggref,
                                            T_WindowFunc,
                                            T_WindowFuncRunCondition,
                                            T_WithCheckOption};
+
+constexpr Oid kScalarTypeOids[] = {
+    BOOLOID, BPCHAROID,    DATEOID,        FLOAT4OID,  FLOAT8OID, INT2OID,    INT4OID,
+    INT8OID, INTERVALOID,  JSONBOID,       JSONOID,    NAMEOID,   NUMERICOID, TEXTOID,
+    TIMEOID, TIMESTAMPOID, TIMESTAMPTZOID, UNKNOWNOID, UUIDOID,   VARCHAROID};
 
 // The functions down to list_domain_checks() are C-style code. The compiled volatile functions that
 // run queries are marked as parallel unsafe.
@@ -103,6 +110,29 @@ void add_setting_argument(const FuncExpr& call, FunctionProperties& properties) 
   SettingSet& settings = is_read ? properties.read_settings : properties.assigned_settings;
   settings = SettingSet();
   settings.add_name(call_postgres([&] { return get_setting_name(call); }));
+}
+
+// Returns whether `function_oid` is one such as concat(), and `arguments` cannot contain the
+// name of an object, as a regclass does.
+bool prints_only_scalars(Oid function_oid, const List* arguments) {
+  if (function_oid >= FirstNormalObjectId || !get_builtin_entry(function_oid).prints_arguments) {
+    return false;
+  }
+  foreach_ptr(Node, argument, arguments) {
+    if (std::ranges::count(kScalarTypeOids, exprType(argument)) == 0) return false;
+  }
+  return true;
+}
+
+// PostgreSQL declares the output functions of these types as immutable.
+void add_output_settings(const CoerceViaIO& conversion, SettingSet& settings) {
+  const Oid type_oid =
+      call_postgres([&] { return getBaseType(exprType(as_node(conversion.arg))); });
+  if (type_oid == BYTEAOID) settings.add_name("bytea_output");
+  if (type_oid == FLOAT4OID || type_oid == FLOAT8OID ||
+      call_postgres([&] { return TypeCategory(type_oid); }) == TYPCATEGORY_GEOMETRIC) {
+    settings.add_name("extra_float_digits");
+  }
 }
 
 SettingGroups get_read_settings(const SQLValueFunction& function) {
@@ -156,8 +186,15 @@ FunctionProperties analyze_function(Oid function_oid) {
 FunctionProperties analyze_node(Node* node) {
   FunctionProperties properties;
   if (IsA(node, Var) || IsA(node, Const) || IsA(node, List)) return properties;
-  visit_node_functions(
-      node, [&](Oid function_oid) { properties.add_properties(analyze_function(function_oid)); });
+  const List* arguments = IsA(node, FuncExpr) ? as<FuncExpr>(node)->args : NIL;
+  if (IsA(node, OpExpr)) arguments = as<OpExpr>(node)->args;
+  visit_node_functions(node, [&](Oid function_oid) {
+    properties.add_properties(analyze_function(function_oid));
+    if (properties.is_mutable() && arguments != NIL &&
+        prints_only_scalars(function_oid, arguments)) {
+      properties.read_settings = SettingSet(kFormatSettings);
+    }
+  });
   const auto add_stable_reads = [&](SettingGroups groups) {
     properties.add_properties({.volatility = Volatility::kStable,
                                .is_shippable = false,
@@ -166,6 +203,9 @@ FunctionProperties analyze_node(Node* node) {
   switch (nodeTag(node)) {
     case T_FuncExpr:
       add_setting_argument(*as<FuncExpr>(node), properties);
+      break;
+    case T_CoerceViaIO:
+      add_output_settings(*as<CoerceViaIO>(node), properties.read_settings);
       break;
     case T_SQLValueFunction:
       add_stable_reads(get_read_settings(*as<SQLValueFunction>(node)));

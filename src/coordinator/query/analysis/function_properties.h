@@ -46,7 +46,7 @@ struct FunctionProperties {
   void add_properties(const FunctionProperties& other);
 };
 
-// Does not read the body of a user-defined function; see analyze_with_bodies().
+// Does not read the body of a user-defined function; see setting_changes.h.
 FunctionProperties analyze_function(Oid function_oid);
 // Does not examine the children of `node`.
 FunctionProperties analyze_node(Node* node);

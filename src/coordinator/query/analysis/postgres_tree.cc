@@ -206,6 +206,12 @@ bool has_locking_clause(void* tree) {
       tree, [](Node* node, Index) { return IsA(node, Query) && as<Query>(node)->rowMarks != NIL; });
 }
 
+bool has_outer_column(Node* expression) {
+  return has_descendant(expression, [](Node* node, Index depth) {
+    return IsA(node, Var) && as<Var>(node)->varlevelsup > depth;
+  });
+}
+
 bool has_sublink(void* expression) {
   return has_descendant(expression, [](Node* node, Index) { return IsA(node, SubLink); });
 }

@@ -57,6 +57,8 @@ void visit_node_functions(Node* node, absl::FunctionRef<void(Oid)> visit);
 // Returns pg_proc.prosrc of a function that is compiled into the server, else an empty string.
 std::string_view get_builtin_symbol(Oid function_oid);
 
+// Returns whether `expression` reads a column of a query that encloses its own.
+bool has_outer_column(Node* expression);
 bool has_sublink(void* expression);
 bool has_locking_clause(void* tree);
 bool is_deeper_than(void* node, int level_count);

@@ -11,6 +11,7 @@ extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "catalog/pg_aggregate.h"
 #include "catalog/pg_cast.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
@@ -104,6 +105,19 @@ bool may_scan_run_code(Oid relation_oid) {
          relation->relkind == RELKIND_FOREIGN_TABLE;
 }
 
+// Returns NIL unless `function_oid` is an aggregate.
+List* list_support_functions(Oid function_oid) {
+  HeapTuple tuple = SearchSysCacheCopy1(AGGFNOID, ObjectIdGetDatum(function_oid));
+  if (tuple == nullptr) return NIL;
+  const auto& aggregate = *as<FormData_pg_aggregate>(GETSTRUCT(tuple));
+  List* oids = NIL;
+  for (const Oid oid : {aggregate.aggtransfn, aggregate.aggfinalfn, aggregate.aggcombinefn,
+                        aggregate.aggmtransfn, aggregate.aggminvtransfn, aggregate.aggmfinalfn}) {
+    oids = lappend_oid(oids, oid);
+  }
+  return oids;
+}
+
 List* list_user_casts() {
   ScanKeyData key;
   ScanKeyInit(&key, Anum_pg_cast_oid, BTGreaterEqualStrategyNumber, F_OIDGE,
@@ -138,7 +152,7 @@ class SettingCollector {
     is_in_body_ = true;
     while (!pending_function_oids_.empty() && !settings_.has_all()) {
       for (const Oid function_oid : std::exchange(pending_function_oids_, {}))
-        add_body(function_oid);
+        add_definition(function_oid);
     }
     return settings_;
   }
@@ -161,12 +175,13 @@ class SettingCollector {
     const FunctionProperties properties = analyze_function(function_oid);
     if (!properties.is_user_defined || properties.volatility != volatility_) {
       add_properties(properties);
-    } else if (visited_function_oids_.insert(function_oid).second) {
+    }
+    if (properties.is_user_defined && visited_function_oids_.insert(function_oid).second) {
       pending_function_oids_.push_back(function_oid);
     }
   }
 
-  void add_body(Oid function_oid) {
+  void add_definition(Oid function_oid) {
     HeapTuple tuple =
         call_postgres([&] { return SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid)); });
     if (tuple == nullptr) return;
@@ -177,6 +192,13 @@ class SettingCollector {
         return is_null ? nullptr : TextDatumGetCString(value);
       });
     };
+    // The declared volatility covers neither default arguments nor the functions of an aggregate.
+    if (const char* defaults = read_text(Anum_pg_proc_proargdefaults)) {
+      add_tree(call_postgres([&] { return stringToNode(defaults); }));
+    }
+    const List* support_oids = call_postgres([&] { return list_support_functions(function_oid); });
+    foreach_oid(support_oid, support_oids) add_function(support_oid);
+    if (analyze_function(function_oid).volatility != volatility_) return;
     const std::string_view language = call_postgres(
         [&] { return get_language_name(as<FormData_pg_proc>(GETSTRUCT(tuple))->prolang, false); });
     if (const char* stored_tree = read_text(Anum_pg_proc_prosqlbody)) {

@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "coordinator/query/analysis/streamed_expressions.h"
+#include "coordinator/query/streamed_expressions.h"
 
 namespace mpp {
 

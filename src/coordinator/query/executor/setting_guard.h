@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "coordinator/query/analysis/streamed_expressions.h"
 #include "coordinator/query/executor/setting_values.h"
+#include "coordinator/query/streamed_expressions.h"
 
 struct PlanState;
 

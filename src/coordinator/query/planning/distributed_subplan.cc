@@ -263,10 +263,6 @@ Query* make_placeholder_query(const DistributedSubplan& subplan) {
   return query;
 }
 
-List* get_placeholder_fields(const RangeTblEntry& entry) {
-  return entry.rtekind == RTE_NAMEDTUPLESTORE ? entry.values_lists : NIL;
-}
-
 void add_subplan_dependencies(PlannedStmt* statement, const DistributedSubplan& subplan) {
   add_query_relations(as_node(subplan.query), statement);
   // The plan cache locks the partitions and children before it checks that the plan is valid, and

@@ -41,9 +41,6 @@ PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int c
 // scan.
 Query* make_placeholder_query(const DistributedSubplan& subplan);
 
-// Returns the custom_private list of the subplan that `entry` is the placeholder of, or NIL.
-List* get_placeholder_fields(const RangeTblEntry& entry);
-
 // Returns one TargetEntry per column of the placeholder, which is range table entry `index`.
 List* make_placeholder_targets(const RangeTblEntry& entry, int index);
 

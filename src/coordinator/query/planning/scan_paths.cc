@@ -4,7 +4,6 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/analysis/setting_changes.h"
-#include "coordinator/query/analysis/streamed_expressions.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/planning/distributed_subplan.h"
@@ -12,6 +11,7 @@
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/planning/subplan_pushdown.h"
 #include "coordinator/query/scan_plan.h"
+#include "coordinator/query/streamed_expressions.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

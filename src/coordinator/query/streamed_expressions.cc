@@ -1,8 +1,9 @@
-#include "coordinator/query/analysis/streamed_expressions.h"
+#include "coordinator/query/streamed_expressions.h"
 
 #include <absl/container/flat_hash_set.h>
 
 #include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/query/scan_plan.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -27,8 +28,11 @@ const QueryScope* find_outer_scope(const QueryScope* scope, Index level_count) {
   return scope;
 }
 
-// The `query` of the result is null unless `entry` is a subquery or a CTE.
+// The `query` of the result is null unless `entry` is a subquery, a CTE or a placeholder.
 QueryScope find_entry_scope(const QueryScope& scope, const RangeTblEntry& entry) {
+  if (const List* fields = get_placeholder_fields(entry)) {
+    return {get_field<Query>(fields, kQueryField)};
+  }
   if (entry.rtekind != RTE_CTE) return {entry.subquery, &scope};
   const QueryScope* owner = find_outer_scope(&scope, entry.ctelevelsup);
   if (owner == nullptr) return {};
@@ -90,7 +94,7 @@ class ExpressionCollector {
     foreach_node(RangeTblEntry, entry, query->rtable) {
       add_join_conditions(scope, as_node(entry->securityQuals));
       add_conditions(find_entry_scope(scope, *entry));
-      add_expression(scope, entry->values_lists);
+      if (entry->rtekind == RTE_VALUES) add_expression(scope, entry->values_lists);
       if (!entry->lateral) continue;
       add_expression(scope, entry->functions);
       add_expression(scope, entry->tablefunc);
@@ -136,9 +140,8 @@ class ExpressionCollector {
       return IsA(node, SubLink);
     });
     // A partitioned table can be dropped while a cursor reads its detached partitions.
-    return !has_subquery && call_postgres([&] {
-      return contain_mutable_functions(clause) && get_rel_relkind(relation_oid) != '\0' &&
-             is_index_condition(clause, relation_oid);
+    return !has_subquery && analyze_expression(clause).is_mutable() && call_postgres([&] {
+      return get_rel_relkind(relation_oid) != '\0' && is_index_condition(clause, relation_oid);
     });
   }
 
@@ -155,12 +158,6 @@ class ExpressionCollector {
     }
   }
 
-  static bool has_outer_column(Node* clause) {
-    return has_descendant(clause, [](Node* node, Index depth) {
-      return IsA(node, Var) && as<Var>(node)->varlevelsup > depth;
-    });
-  }
-
   void add_expression(const QueryScope& scope, void* expression) {
     if (expression == nullptr) return;
     Node* streamed_part = extract_streamed_part(scope, as_node(expression));
@@ -172,11 +169,16 @@ class ExpressionCollector {
   Node* extract_streamed_part(const QueryScope& scope, Node* node) {
     if (IsA(node, Var)) add_variable(scope, *as<Var>(node), 0);
     if (IsA(node, Query) && add_outer_variables(scope, node)) return node;
-    if (IsA(node, Query) || IsA(node, Aggref)) {
-      return call_postgres([] { return make_locator(1); });
-    }
-    return transform_children(node,
-                              [&](Node* child) { return extract_streamed_part(scope, child); });
+    if (IsA(node, Query)) return nullptr;
+    const auto make_variable = [&] {
+      return as_node(makeVar(1, 1, exprType(node), exprTypmod(node), exprCollation(node), 0));
+    };
+    if (IsA(node, Aggref)) return call_postgres(make_variable);
+    Node* copy =
+        transform_children(node, [&](Node* child) { return extract_streamed_part(scope, child); });
+    const auto* sublink = as<SubLink>(copy);
+    if (!IsA(copy, SubLink) || sublink->subselect != nullptr) return copy;
+    return sublink->testexpr != nullptr ? sublink->testexpr : call_postgres(make_variable);
   }
 
   // Returns whether `subquery` is correlated.
