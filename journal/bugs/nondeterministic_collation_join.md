@@ -16,6 +16,8 @@ The times below are single runs with three nodes on a busy machine.
   sorted, such as `tsvector`, is left to PostgreSQL's merge join.
 - **Regression:** `hashname` ignores the collation, so a join of `name` columns lost its case-insensitive matches, as
   PostgreSQL's hash join does. A name is now hashed as text.
+- **Regression:** PostgreSQL cannot merge an `EXISTS` below `OR`, and rescanned the nodes for each row: 22 s instead of 0.8 s for
+  6,000 and 4,000 rows. Such a correlation stays in the engine.
 - **Cost:** If only the coordinator can compute the hash, it runs the join, even if another key would co-locate the tables.
 - **`NOT IN`, and `IN` as a value:** Their second join searched all pairs for a NULL result, also for rows of integers. Only
   pairs with a NULL operand are compared now. The first version paired those by a boolean hash key, which sent nearly all rows

@@ -84,6 +84,14 @@ def test_join_by_a_type_without_a_hash_function_is_merged(connection):
     assert "Merge Join" in str(connection.execute(f"EXPLAIN {STATEMENTS[0]}").fetchall())
 
 
+def test_subquery_by_a_type_without_a_hash_function_is_not_rescanned(oracle):
+    oracle.execute(make_tables("n::text::tsvector", "n::text::tsvector"))
+    query = "SELECT id FROM accounts a WHERE EXISTS (SELECT FROM signups WHERE key = a.key)"
+    assert "Merge" in str(oracle.mpp.execute(f"EXPLAIN {query}").fetchall())
+    oracle.assert_same_result(f"{query} OR id < 5")
+    assert is_wholly_distributed(explain(oracle.mpp, f"{query} OR id < 5"))
+
+
 def test_equality_is_called_a_few_times_for_each_row(oracle):
     """The hash function has collisions, and the exception block keeps both in the session."""
     oracle.execute(

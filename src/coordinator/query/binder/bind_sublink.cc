@@ -77,6 +77,12 @@ List* list_tested_equalities(const SubLink& sublink) {
   return conjuncts;
 }
 
+// Returns whether PostgreSQL would rescan the input of `condition` for each outer row.
+bool is_subplan_correlation(Node* condition, const Scope& scope) {
+  return scope.parent != nullptr && !scope.parent->is_binding_semi_join &&
+         has_outer_column(condition);
+}
+
 }  // namespace
 
 Expression Binder::bind_condition(Node* condition, Scope& scope) {
@@ -94,7 +100,8 @@ Expression Binder::bind_condition(Node* condition, Scope& scope) {
   }
   std::vector<Expression> keys = bind_expressions(make_join_keys(*as<OpExpr>(condition)), scope);
   if (keys.empty()) {
-    if (is_analyzing()) throw UnsupportedQuery("a join by a type that has no hash function");
+    if (is_analyzing() && !is_subplan_correlation(condition, scope))
+      throw UnsupportedQuery("a join by a type that has no hash function");
     return test;
   }
   return make_and({make_comparison(Comparison::kEqual, std::move(keys[0]), std::move(keys[1])),
@@ -247,7 +254,9 @@ bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
         call_postgres([&] { return get_opname(as<OpExpr>(sublink->testexpr)->opno); });
     if (std::string_view(name) == (is_all ? "<>" : "=")) return false;
   }
+  scope.is_binding_semi_join = sublink->subLinkType == EXISTS_SUBLINK;
   BoundSelect subquery = bind_subquery_rows(sublink, scope);
+  scope.is_binding_semi_join = false;
   JoinOperator join{.kind = is_anti ? JoinKind::kAnti : JoinKind::kSemi};
   if (sublink->testexpr != nullptr) {
     Expression test = bind_sublink_test(sublink->testexpr, subquery, scope);

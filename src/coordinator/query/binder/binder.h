@@ -66,6 +66,8 @@ struct Scope {
   // True while a filter is being bound. A scalar subquery in it is then evaluated even if no row
   // needs its value, which lets the optimizer reorder its join.
   bool is_binding_filter = false;
+  // True while an EXISTS is being bound that PostgreSQL would also turn into a join.
+  bool is_binding_semi_join = false;
   // The result of the set-returning function of the select list, once scope.node has it.
   std::optional<Expression> set_function_value;
   // The output columns of the subquery whose test expression is being bound.
