@@ -15,6 +15,7 @@
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
 #include "transaction/failover/coordinator_failover.h"
+#include "transaction/quorum.h"
 
 namespace mppctl {
 namespace {
@@ -188,7 +189,9 @@ std::string find_obstacle_to_new_cluster(const ClusterConfig& config, const fs::
   });
   if (is_any_used) return "the data nodes belong to an existing cluster";
   std::erase(errors, "");
-  return errors.empty() || 2 * errors.size() < nodes.size() ? "" : errors[0];
+  const size_t answered_count = nodes.size() - errors.size();
+  return mpp::has_activation_quorum({answered_count, answered_count}, nodes.size()) ? ""
+                                                                                    : errors[0];
 }
 
 // Returns whether a server without a data directory is to become the standby. The partner's silence

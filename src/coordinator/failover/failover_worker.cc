@@ -32,6 +32,7 @@
 #include "datanode/worker.h"
 #include "network/candidate_client.h"
 #include "postgres/settings.h"
+#include "transaction/quorum.h"
 
 #include "postgres/error_boundary.h"
 
@@ -376,7 +377,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     const std::vector<std::optional<std::string>> replies = probe_->get_replies();
     const size_t silent_count = std::ranges::count(replies, std::optional<std::string>());
     const bool is_tie_won = is_probing_voters_ && replies.front().has_value();
-    return 2 * silent_count < replies.size() + (is_tie_won ? 1 : 0);
+    return has_election_quorum(replies.size() - silent_count, replies.size(), is_tie_won);
   }
 
   // While its coordinator is silent, a standby is current if most nodes with replicas know no later

@@ -5,6 +5,7 @@
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "postgres/error_boundary.h"
+#include "transaction/quorum.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -13,8 +14,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-bool have_all_answered(const std::set<NodeIndex>& nodes, ReplayedCluster::Replies replies) {
-  return std::ranges::all_of(nodes, [&](NodeIndex index) { return replies[index].has_value(); });
+size_t count_replies(const std::set<NodeIndex>& nodes, ReplayedCluster::Replies replies) {
+  return std::ranges::count_if(nodes, [&](NodeIndex index) { return replies[index].has_value(); });
 }
 
 }  // namespace
@@ -46,10 +47,10 @@ bool ReplayedCluster::has_current_disk(Replies replies, NodeIndex node_index) co
 bool ReplayedCluster::is_disk_accepted(Replies replies) const {
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
     const auto is_accepted = [&](NodeIndex index) { return has_current_disk(replies, index); };
+    const size_t accepted_count = std::ranges::count_if(nodes, is_accepted);
     return std::ranges::none_of(nodes,
                                 [&](NodeIndex index) { return is_objection(replies[index]); }) &&
-           (2 * std::ranges::count_if(nodes, is_accepted) > std::ssize(nodes) ||
-            have_all_answered(nodes, replies));
+           has_activation_quorum({accepted_count, count_replies(nodes, replies)}, nodes.size());
   });
 }
 
@@ -60,10 +61,10 @@ bool ReplayedCluster::is_read_confirmed(Replies replies, const ElectionRecord& r
     const auto is_accepted = [&](NodeIndex index) {
       const std::optional<DiskCheckReply>& reply = replies[index];
       return reply && !is_objection(reply) && has_current_disk(replies, index) &&
-             (have_all_answered(nodes, replies) ||
+             (count_replies(nodes, replies) == nodes.size() ||
               std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
     };
-    return 2 * std::ranges::count_if(nodes, is_accepted) > std::ssize(nodes);
+    return has_confirmation_quorum(std::ranges::count_if(nodes, is_accepted), nodes.size());
   });
 }
 

@@ -4,6 +4,7 @@
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "transaction/failover/coordinator_failover.h"
+#include "transaction/quorum.h"
 
 namespace mpp {
 
@@ -30,12 +31,12 @@ std::vector<Voter> list_lost_majority(bool is_dispatcher_stalled) {
     if (is_dispatcher_stalled || get_node_status(index).get_state() == NodeState::kDown)
       lost_nodes.push_back({nodes[index].host, nodes[index].port});
   }
-  // Half of the nodes suffice for commits, but not to confirm a disk.
-  const bool is_half_too_few = get_history_state() == HistoryState::kUnconfirmed;
+  const size_t reachable_count = active_count - lost_nodes.size();
+  const bool has_quorum = get_history_state() == HistoryState::kUnconfirmed
+                              ? has_confirmation_quorum(reachable_count, active_count)
+                              : has_commit_quorum(reachable_count, active_count);
   // A dispatcher that stops, as in a shutdown, marks all nodes as down afterwards.
-  if (2 * lost_nodes.size() + (is_half_too_few ? 1 : 0) <= active_count ||
-      get_shared_state().dispatcher_process_number < 0)
-    return {};
+  if (has_quorum || get_shared_state().dispatcher_process_number < 0) return {};
   return lost_nodes;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/balance/median.h"
+#include "transaction/quorum.h"
 
 namespace mpp {
 namespace {
@@ -206,11 +207,14 @@ bool NodeMonitor::should_remove_replicas(NodeIndex node_index,
 }
 
 bool NodeMonitor::has_half_answered_since(ControlTime time, const ControlOptions& options) const {
-  int balance = 0;
+  size_t active_count = 0;
+  size_t answered_count = 0;
   for (size_t index = 0; index < nodes_.size(); ++index) {
-    if (!options.nodes[index].is_drained) balance += nodes_[index].report_time >= time ? 1 : -1;
+    if (options.nodes[index].is_drained) continue;
+    ++active_count;
+    answered_count += nodes_[index].report_time >= time ? 1 : 0;
   }
-  return balance >= 0;
+  return has_removal_quorum(answered_count, active_count);
 }
 
 }  // namespace mpp

@@ -1,21 +1,26 @@
 #include "transaction/failover/election.h"
 
+#include "transaction/quorum.h"
+
 namespace mpp {
 namespace {
 
 bool has_won(const ElectionRecord& record, std::span<const std::optional<VoteReply>> replies,
              Candidate candidate, bool may_win_tie) {
   size_t vote_count = 0;
-  // A first voter that breaks ties weighs 3 and each other one 2, so the total weight is odd.
-  size_t weight = 0;
+  // The votes of the incarnations that `record` lists.
+  size_t listed_vote_count = 0;
+  bool wins_tie = false;
   for (size_t index = 0; index < record.voters.size(); ++index) {
     const std::optional<VoteReply>& reply = replies[index];
     if (!reply || reply->candidate != candidate) continue;
     ++vote_count;
-    if (reply->incarnation == record.voters[index].incarnation)
-      weight += index == 0 && may_win_tie ? 3 : 2;
+    if (reply->incarnation != record.voters[index].incarnation) continue;
+    ++listed_vote_count;
+    wins_tie |= index == 0 && may_win_tie;
   }
-  return weight > record.voters.size() || (vote_count > 0 && vote_count == record.voters.size());
+  return has_election_quorum(listed_vote_count, record.voters.size(), wins_tie) ||
+         (vote_count > 0 && vote_count == record.voters.size());
 }
 
 }  // namespace

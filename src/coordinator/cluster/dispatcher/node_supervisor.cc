@@ -11,6 +11,7 @@
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
+#include "transaction/quorum.h"
 
 namespace mpp {
 namespace {
@@ -181,18 +182,16 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
 }
 
-// Each commit is stored by half of the nodes before it is acknowledged, and by more than half if
-// the server has a standby. A node that has lost its disk cannot object, so it does not count. Once
-// all nodes have answered, waiting could reveal nothing more.
 void NodeSupervisor::run_deferred_activations() {
   const auto have_confirmed = [&](const std::set<NodeIndex>& listed_nodes) {
-    const size_t consent_count = std::ranges::count_if(
+    const size_t accepted_count = std::ranges::count_if(
         listed_nodes, [&](NodeIndex index) { return nodes_[index].has_accepted_disk; });
+    const size_t answered_count = std::ranges::count_if(
+        listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
     const bool is_half_enough =
         is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= objection_deadline_;
-    return 2 * consent_count + (is_half_enough ? 1 : 0) > listed_nodes.size() ||
-           std::ranges::all_of(listed_nodes,
-                               [&](NodeIndex index) { return nodes_[index].has_answered; });
+    return has_activation_quorum({accepted_count, answered_count}, listed_nodes.size()) ||
+           (is_half_enough && has_upgrade_activation_quorum(accepted_count, listed_nodes.size()));
   };
   // A disk from within a change of the set of nodes may lack a commit of either set.
   if (get_history_state() == HistoryState::kUnconfirmed && have_confirmed(list_quorum_nodes()) &&

@@ -12,6 +12,7 @@
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
+#include "transaction/quorum.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -217,7 +218,7 @@ bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
                        {position_request_id_, StoreCommitPosition{layout_position_}});
     }
   }
-  return 2 * position_nodes_.size() + invalid_count >= listed_nodes.size() ||
+  return has_node_set_change_quorum(position_nodes_.size(), invalid_count, listed_nodes.size()) ||
          (get_control_state().is_minority_accepted && position_nodes_.size() >= up_count);
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/settings.h"
+#include "transaction/quorum.h"
 
 #include "postgres/error_boundary.h"
 
@@ -92,9 +93,9 @@ class PositionRequests {
  private:
   void send_requests() {
     const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
-    required_count_ = (listed_nodes.size() + 1) / 2;
-    // A forced promotion may continue with either half, which should recognize an old disk.
-    preferred_count_ = is_standby_configured() ? listed_nodes.size() / 2 + 1 : required_count_;
+    required_count_ = get_commit_quorum_size(listed_nodes.size());
+    preferred_count_ =
+        get_preferred_commit_quorum_size(listed_nodes.size(), is_standby_configured());
     stored_count_ = std::ranges::count_if(
         stored_nodes_, [&](NodeIndex index) { return listed_nodes.contains(index); });
     const bool is_hedging = Clock::now() - start_time_ >= kHedgeDelay;

@@ -9,6 +9,7 @@
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
+#include "transaction/quorum.h"
 
 extern "C" {
 #include "access/xlog.h"
@@ -98,7 +99,7 @@ bool are_most_nodes_down() {
   const size_t up_count = std::ranges::count_if(listed_nodes, [](NodeIndex index) {
     return get_node_status(index).get_state() == NodeState::kUp;
   });
-  return 2 * up_count < listed_nodes.size();
+  return !has_commit_quorum(up_count, listed_nodes.size());
 }
 
 }  // namespace mpp
