@@ -22,3 +22,8 @@ in `tests/replication/test_planned_changes.py`.
 The review of the fix found that a write in the admission queue lost the replicas that it only reads
 (`queued_write_fails_in_planned_change`). It now takes their shard locks too; see
 `test_stop_waits_for_a_write_that_has_chosen_its_source_nodes`.
+
+The failure recurred once at a load average of 120. `mppctl` took a connection that needed over 3 s
+for a stopped coordinator, and skipped both the handover and the check for a last replica;
+`pre_auth_delay` reproduces that. A stop of named nodes now repeats a connection that timed out, for its 30 s.
+See `test_stop_waits_for_a_coordinator_that_accepts_sessions_slowly`.

@@ -94,6 +94,15 @@ def test_stop_refuses_to_take_the_last_replica(start_cluster):
     assert cluster.fetch_value("SELECT count(*) FROM parcels") == ROW_COUNT
 
 
+def test_stop_waits_for_a_coordinator_that_accepts_sessions_slowly(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    cluster.execute("ALTER SYSTEM SET pre_auth_delay = '4s'")
+    cluster.execute("SELECT pg_reload_conf()")
+    wait_until(lambda: cluster.fetch_value("SHOW pre_auth_delay") == "4s")
+    cluster.stop(cluster.data_nodes[1])
+    assert "because the node is being stopped" in cluster.coordinator.read_log()
+
+
 def test_shrinking_fails_no_cursor(start_cluster):
     cluster = start_cluster(3)
     cluster.execute(CREATE_PARCELS)

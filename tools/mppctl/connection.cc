@@ -68,6 +68,7 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
                                           PQerrorMessage(connection_.get()));
   // libpq has no SQLSTATE for a failed connection.
   if (message.find("password authentication failed") != message.npos) throw PasswordError(message);
+  if (message.find("timeout expired") != message.npos) throw ConnectTimeout(message);
   throw std::runtime_error(message);
 }
 

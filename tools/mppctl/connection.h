@@ -26,6 +26,12 @@ class PasswordError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The server has neither accepted nor refused the session within the timeout.
+class ConnectTimeout : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Returns the address at which this machine reaches one of its own nodes.
 const char* get_local_address(const NodeConfig& node);
 

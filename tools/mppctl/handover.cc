@@ -42,17 +42,26 @@ constexpr char kListedShardsQuery[] = R"(
 void run_handover(const ClusterConfig& config, const std::string& index_list,
                   bool keeps_last_replicas, Clock::time_point deadline) {
   CoordinatorClient coordinator(config);
+  // A coordinator that is only slow still serves reads that need the nodes.
+  const auto try_execute = [&](const std::string& statement) {
+    for (;;) {
+      std::optional<Rows> rows = coordinator.try_execute(statement);
+      if (!keeps_last_replicas || coordinator.has_answered() || !coordinator.has_timed_out() ||
+          Clock::now() >= deadline)
+        return rows;
+    }
+  };
   if (config.mirror_count == 0 && coordinator.try_execute(kMirrorQuery) != Rows{{"t"}}) return;
   const auto list_guarded_shards = [&] {
     if (!keeps_last_replicas) return Rows();
-    return coordinator.try_execute(fmt::format(kListedShardsQuery, index_list)).value_or(Rows());
+    return try_execute(fmt::format(kListedShardsQuery, index_list)).value_or(Rows());
   };
   // The announcement would already cost the other shards a replica.
   for (const auto& row : list_guarded_shards()) {
     if (row[2] == "f") refuse_stop(row[0]);
   }
   const auto is_complete = [&] {
-    const auto rows = coordinator.try_execute(fmt::format(kAnnouncementQuery, index_list));
+    const auto rows = try_execute(fmt::format(kAnnouncementQuery, index_list));
     return rows ? rows != Rows{{"f"}} && list_guarded_shards().empty()
                 : !coordinator.has_answered();
   };

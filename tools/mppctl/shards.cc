@@ -7,7 +7,7 @@
 namespace mppctl {
 namespace {
 
-constexpr int kConnectTimeoutSeconds = 3;
+constexpr int kMaxConnectTimeoutSeconds = 12;
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr std::chrono::seconds kProgressInterval{2};
 
@@ -38,13 +38,13 @@ std::vector<size_t> list_data_indexes(const std::vector<Server>& servers) {
 }
 
 std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement) {
-  has_answered_ = false;
+  has_answered_ = has_timed_out_ = false;
   std::exception_ptr password_error;
   for (const NodeConfig& node : config_.nodes) {
     if (!node.is_coordinator()) continue;
     try {
       if (!connection_) {
-        Connection connection = connect_to_node(config_, node, kConnectTimeoutSeconds);
+        Connection connection = connect_to_node(config_, node, connect_timeout_seconds_);
         if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") continue;
         connection_ = std::move(connection);
       }
@@ -54,11 +54,14 @@ std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement)
       // A detached standby may have a former password.
       password_error = std::current_exception();
     } catch (const std::runtime_error& error) {
+      has_timed_out_ |= dynamic_cast<const ConnectTimeout*>(&error) != nullptr;
       if (connection_ || !has_answered_) last_error_ = error.what();
       connection_.reset();
     }
   }
   if (password_error && !has_answered_) std::rethrow_exception(password_error);
+  if (has_timed_out_ && !has_answered_)
+    connect_timeout_seconds_ = std::min(2 * connect_timeout_seconds_, kMaxConnectTimeoutSeconds);
   return std::nullopt;
 }
 

@@ -25,12 +25,16 @@ class CoordinatorClient {
   Rows execute_statement(const std::string& statement, Clock::time_point deadline);
   // Returns whether the last attempt has opened a session, even if its statement failed.
   [[nodiscard]] bool has_answered() const { return has_answered_; }
+  // Returns whether a connection of the last attempt has timed out. The next one waits longer.
+  [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 
  private:
   const ClusterConfig& config_;
   std::optional<Connection> connection_;
   bool has_answered_ = false;
+  bool has_timed_out_ = false;
+  int connect_timeout_seconds_ = 3;
   std::string last_error_;
 };
 
