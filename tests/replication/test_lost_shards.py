@@ -112,6 +112,20 @@ def test_stale_replica_waits_for_the_current_disk(cluster):
     assert cluster.execute(TOTALS) == [(ROW_COUNT + 1000, ROW_COUNT)]
 
 
+def test_old_disk_of_a_removed_replica_does_not_take_over(cluster):
+    first, second, _ = cluster.data_nodes
+    old_disk = first.copy_disk()
+    cluster.execute(LATE_INSERT)
+    stop_and_remove(cluster, first)
+    first.restore_disk(old_disk)
+    disk = lose_disk(second)
+    cluster.start(first)
+    query = "SELECT DISTINCT state, source FROM mpp.lost_shards"
+    wait_until(lambda: cluster.execute(query) == [("needs acceptance", "old disk")])
+    return_disk(cluster, second, disk)
+    assert_all_replicas_have(cluster, [(ROW_COUNT + 1000, ROW_COUNT)])
+
+
 def test_accepted_loss_names_its_start_and_fences_the_lost_disk(cluster):
     first, second, _ = cluster.data_nodes
     stop_and_remove(cluster, first)

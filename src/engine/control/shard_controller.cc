@@ -10,13 +10,6 @@ constexpr size_t kMaxTransferCount = 2;
 constexpr ControlTime kDropDelay{3000};
 constexpr ControlTime kBalanceCheckInterval{1000};
 
-// The replicated shard comes first, because a node takes part in few queries without it.
-std::vector<const Shard*> list_shards(const ShardMap& map) {
-  std::vector<const Shard*> shards = {&map.replicated_shard};
-  for (const Shard& shard : map.shards) shards.push_back(&shard);
-  return shards;
-}
-
 bool contains_node(std::span<const NodeIndex> node_indexes, NodeIndex node_index) {
   return std::ranges::find(node_indexes, node_index) != node_indexes.end();
 }
@@ -31,6 +24,13 @@ ShardController::ShardController(ControlEnvironment& environment, const ClusterL
       jobs_(environment, options_, monitor_, editor_),
       max_initial_replica_id_(layout.is_upgrade_pending ? 0 : layout.map.version) {
   try_set_options(std::move(options));
+}
+
+// The replicated shard comes first, because a node takes part in few queries without it.
+std::vector<const Shard*> ShardController::list_shards(const ShardMap& map) {
+  std::vector<const Shard*> shards = {&map.replicated_shard};
+  for (const Shard& shard : map.shards) shards.push_back(&shard);
+  return shards;
 }
 
 bool ShardController::try_set_options(ControlOptions options) {
@@ -343,122 +343,6 @@ bool ShardController::is_fully_replicated(const ClusterLayout& layout, const Sha
   return healthy_count >= copy_count_;
 }
 
-void ShardController::remove_failed_replicas(const Shard& shard) {
-  const auto has_answered_since = [&](NodeIndex node_index, ControlTime time) {
-    return monitor_.get_node(node_index).report_time >= time;
-  };
-  for (const ReplicaLocation replica : std::vector(shard.replicas)) {
-    const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
-    const auto remove_if_other = [&](std::string_view reason, const auto& is_successor) {
-      const auto other = std::ranges::find_if(shard.replicas, is_successor);
-      if (other == shard.replicas.end()) return;
-      if (replica == shard.replicas[0]) editor_.change_leader(shard.id, other->node_index);
-      remove_replica(shard, replica.node_index, reason);
-    };
-    if (monitor_.should_remove_replicas(replica.node_index, options_)) {
-      // A damaged replica may take over, because it can still vote and serve its other files. The
-      // removed replica keeps its files until the shard is fully replicated again.
-      remove_if_other("the node is down", [&](ReplicaLocation other) {
-        return has_answered_since(other.node_index, node.down_time) &&
-               has_reported(shard.id, other);
-      });
-    } else if (node.is_stalled) {
-      remove_if_other("its disk hangs, or the node is silent", [&](ReplicaLocation other) {
-        return can_take_over(shard, other) &&
-               monitor_.try_confirm_removal(shard.id, replica, other);
-      });
-    } else if (node.is_answering() && is_damaged(shard.id, replica) &&
-               std::ranges::any_of(shard.replicas, [&](ReplicaLocation other) {
-                 return can_repair(shard, replica, other);
-               })) {
-      remove_if_other("it is damaged", [&](ReplicaLocation other) {
-        return can_repair(shard, replica, other) &&
-               monitor_.try_confirm_removal(shard.id, replica, other);
-      });
-    } else if (const auto vote =
-                   missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
-               vote != missing_votes_.end() && node.is_answering() &&
-               replica != shard.replicas[0] &&
-               has_answered_since(shard.get_leader_node(), vote->second) &&
-               has_reported(shard.id, shard.replicas[0])) {
-      // Without the leader's answer, the cause may be the loss of the leader.
-      if (try_replace_partitioned_leader(shard, replica)) return;
-      remove_replica(shard, replica.node_index, "it did not vote");
-      unreachable_followers_.emplace(replica.node_index, shard.id);
-      if (node.connection.is_partition_suspected)
-        cut_links_.emplace(replica.node_index, shard.get_leader_node());
-    } else if (node.is_cut_off() && can_take_over(shard, shard.replicas[0]) &&
-               cut_links_.contains({replica.node_index, shard.get_leader_node()}) &&
-               monitor_.try_confirm_removal(shard.id, replica, shard.replicas[0])) {
-      remove_replica(shard, replica.node_index, "the node is cut off from the leader");
-    } else if (active_nodes_.size() == 2 && node.connection.is_partitioned) {
-      // Without an eviction, each shard's first write would wait for the same link.
-      remove_if_other("the node is cut off from another one", [&](ReplicaLocation other) {
-        return cut_links_.contains({replica.node_index, other.node_index}) &&
-               can_take_over(shard, other) &&
-               !monitor_.get_node(other.node_index).connection.is_partition_suspected &&
-               monitor_.try_confirm_removal(shard.id, replica, other);
-      });
-    }
-  }
-}
-
-// A write that spans all leaders fails as long as two of them cannot reach each other, so this
-// change does not wait for the open transactions, and fails them. The former leader stays listed
-// until it misses a vote, because it may well reach the new one.
-void ShardController::replace_cut_off_leader(const Shard& shard) {
-  if (!monitor_.get_node(shard.get_leader_node()).is_cut_off()) return;
-  const auto follower = std::ranges::find_if(shard.replicas, [&](ReplicaLocation replica) {
-    return can_take_over(shard, replica) &&
-           !monitor_.get_node(replica.node_index).connection.is_partitioned;
-  });
-  if (follower == shard.replicas.end()) return;
-  environment_.log_event(fmt::format(
-      "moving the leadership of {} from data node \"{}\", because it is cut off from another one",
-      describe_shard(shard.id), options_.nodes[shard.get_leader_node()].name));
-  editor_.change_leader(shard.id, follower->node_index);
-  forget_missing_votes(shard.id);
-}
-
-void ShardController::forget_missing_votes(ShardId shard_id) {
-  std::erase_if(missing_votes_,
-                [&](const auto& entry) { return entry.first.second.shard_id == shard_id; });
-}
-
-// Removing the follower instead would leave shards on both sides of a partition, and no query could
-// reach them all. The commits that wait for its vote fail, because the leader epoch changes.
-// Returns false if the follower is the one to remove.
-bool ShardController::try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower) {
-  const NodeIndex leader_node = shard.get_leader_node();
-  // The follower may still be evicted, if reads avoided its side first.
-  const NodeMonitor::Node& node = monitor_.get_node(follower.node_index);
-  if (!monitor_.get_node(leader_node).connection.is_partition_suspected ||
-      node.connection.is_partition_suspected || node.connection.is_stopping ||
-      !has_reported(shard.id, follower) || is_damaged(shard.id, follower)) {
-    return false;
-  }
-  // The follower may have missed its vote because its machine is lost.
-  if (!monitor_.try_confirm_removal(shard.id, shard.replicas[0], follower)) return true;
-  editor_.change_leader(shard.id, follower.node_index);
-  remove_replica(shard, leader_node, "the node is cut off from another one");
-  cut_links_.emplace(leader_node, follower.node_index);
-  forget_missing_votes(shard.id);
-  return true;
-}
-
-void ShardController::remove_replica(const Shard& shard, NodeIndex node_index,
-                                     std::string_view reason) {
-  environment_.log_event(fmt::format("removing the replica of {} on data node \"{}\", because {}",
-                                     describe_shard(shard.id), options_.nodes[node_index].name,
-                                     reason));
-  editor_.remove_replica(shard.id, node_index);
-  // A lost node has remained a target only because it was listed.
-  if (!planned_availabilities_.empty() &&
-      planned_availabilities_[node_index] == NodeAvailability::kLost)
-    planned_availabilities_.clear();
-  monitor_.expire_report(node_index);
-}
-
 void ShardController::update_targets() {
   const std::set<NodeIndex> failing_nodes = jobs_.list_failing_nodes();
   std::vector<NodeAvailability> availabilities;
@@ -703,77 +587,6 @@ void ShardController::drop_replaced_replicas() {
     monitor_.expire_report(node_index);
     return true;
   });
-}
-
-ControlSummary ShardController::make_summary() const {
-  const ClusterLayout& layout = editor_.get_published();
-  ControlSummary summary{.nodes = std::vector<NodeSummary>(options_.nodes.size()),
-                         .running_job_count = jobs_.get_job_count(),
-                         .last_error = jobs_.get_last_error(),
-                         .is_upgrade_pending = is_upgrade_pending()};
-  std::map<std::pair<ShardId, NodeIndex>, ReplicaSummary> replicas;
-  const auto add_replica = [&](ShardId shard_id, NodeIndex node_index, bool is_leader,
-                               ReplicaState state) {
-    const ReplicaStatus* status = monitor_.get_node(node_index).find_replica(shard_id);
-    replicas.try_emplace({shard_id, node_index},
-                         ReplicaSummary{shard_id, node_index, is_leader, state,
-                                        status == nullptr ? 0 : status->byte_count});
-  };
-  for (const Shard* shard : list_shards(layout.map)) {
-    const std::vector<NodeIndex> targets = get_targets(layout, *shard);
-    bool is_balanced = targets.size() == shard->replicas.size() &&
-                       targets[0] == shard->get_leader_node() &&
-                       is_fully_replicated(layout, *shard) && get_split_ranges(*shard).empty();
-    if (const std::optional<LostShard> plan = plan_recovery(layout, *shard)) {
-      summary.lost_shards.push_back(*plan);
-      if (shard->is_fenced() || (plan->source == RecoverySource::kCurrentReplica &&
-                                 plan->state != RecoveryState::kNeedsQuorum))
-        add_replica(shard->id, plan->node_index, false, ReplicaState::kCopying);
-      if (summary.last_error.empty() && plan->state == RecoveryState::kNeedsAcceptance) {
-        summary.last_error =
-            fmt::format("{} is lost while data node \"{}\" is unavailable; see mpp.lost_shards",
-                        describe_shard(shard->id), options_.nodes[shard->get_leader_node()].name);
-      }
-    }
-    for (const ReplicaLocation replica : shard->replicas) {
-      is_balanced &= is_healthy(shard->id, replica);
-      summary.nodes[replica.node_index].has_replaceable_replica |= std::ranges::any_of(
-          shard->replicas,
-          [&](ReplicaLocation other) { return other != replica && can_take_over(*shard, other); });
-      const std::vector<StorageId>& storage_ids =
-          get_status(shard->id, replica).unrepaired_storage_ids;
-      if (summary.last_error.empty() && !storage_ids.empty()) {
-        summary.last_error = fmt::format(
-            "a segment file of {} is corrupt; no replica has its rows, which belong to the table "
-            "with the storage id {}",
-            describe_shard(shard->id), storage_ids.front());
-      }
-      add_replica(shard->id, replica.node_index, replica == shard->replicas[0],
-                  is_missing(shard->id, replica)   ? ReplicaState::kStale
-                  : is_damaged(shard->id, replica) ? ReplicaState::kDamaged
-                                                   : ReplicaState::kSynchronized);
-    }
-    for (const NodeIndex target : targets) {
-      if (shard->find_replica(target) != nullptr || target >= options_.nodes.size()) continue;
-      is_balanced = false;
-      add_replica(shard->id, target, false,
-                  jobs_.has_job(JobKind::kCopy, shard->id, target) ? ReplicaState::kCopying
-                                                                   : ReplicaState::kStale);
-    }
-    summary.unbalanced_shard_count += is_balanced ? 0 : 1;
-  }
-  if (editor_.has_unpublished_changes())
-    summary.unbalanced_shard_count = std::max(summary.unbalanced_shard_count, 1U);
-  for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
-    const NodeMonitor::Node& node = monitor_.get_node(index);
-    if (!node.is_answering()) continue;
-    summary.nodes[index].free_disk_bytes = node.report.free_disk_bytes;
-    for (const ReplicaStatus& status : node.report.replicas) {
-      add_replica(status.replica.shard_id, index, false, ReplicaState::kObsolete);
-    }
-  }
-  for (const auto& [key, replica] : replicas) summary.replicas.push_back(replica);
-  return summary;
 }
 
 }  // namespace mpp

@@ -64,6 +64,7 @@ class ShardController {
     ControlTime drop_time{};
   };
 
+  [[nodiscard]] static std::vector<const Shard*> list_shards(const ShardMap& map);
   // Returns whether the node's latest report has this replica, complete.
   [[nodiscard]] bool has_reported(ShardId shard_id, ReplicaLocation replica) const;
   // Returns whether the node's report lacks a listed replica that it should have.
