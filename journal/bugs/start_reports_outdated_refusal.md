@@ -4,5 +4,5 @@
 - **Symptom:** A refused node got its own disk back, and `mppctl start` failed with the old reason.
 - **Cause:** The coordinator reconnects to a refused node after 500 ms. `mppctl` allowed for that only if the
   coordinator was on another host.
-- **Fix:** A refusal counts only after 5 s, wherever the coordinator is.
+- **Fix:** A refusal by a local coordinator counts only after 2 s.
 - **Test:** `test_start_ignores_the_refusal_of_the_previous_disk` in `tests/replication/test_replaced_disks.py`.
