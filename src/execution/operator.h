@@ -1,7 +1,8 @@
 #pragma once
 
 // Interfaces between the pipeline driver and the operators. A pipeline is a source, any number of
-// streaming operators and a sink; each of its tasks has its own reader and writer.
+// streaming operators and a sink; each of its tasks has its own reader and writer. These are
+// created one at a time, but while other tasks of the pipeline run or have finished.
 
 #include <atomic>
 #include <functional>
@@ -57,7 +58,7 @@ class Source {
  public:
   virtual ~Source() = default;
   // Returns the highest number of readers that can work in parallel; 1 if the order of the rows
-  // matters.
+  // matters, and SIZE_MAX if the number of rows is unknown.
   [[nodiscard]] virtual size_t get_max_reader_count() const = 0;
   virtual std::unique_ptr<SourceReader> create_reader() = 0;
 };

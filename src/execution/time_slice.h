@@ -11,6 +11,11 @@ namespace mpp {
 // Returns the number of jobs that the caller's pool runs at once, or 0 outside of a pool.
 size_t get_pool_thread_count();
 
+// Returns the number of threads that work of the caller's job should be divided among, if it now
+// has `task_count` tasks: the job's equal share of the pool, or those tasks and all idle threads if
+// that is more. Returns SIZE_MAX outside of a pool.
+size_t count_available_threads(size_t task_count = 1);
+
 // If the job's time slice has ended, waits until the job is chosen again.
 void yield_time_slice();
 

@@ -111,6 +111,7 @@ void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
     queue_.push_job(std::move(job), false, update_time_);
     return update_send_delay(lock);
   }
+  if (job->thread_count_++ == 0) ++running_job_count_;
   worker.job = std::move(job);
   worker.slice_start = update_time_;
   update_send_delay(lock);
@@ -119,6 +120,7 @@ void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
   const bool is_ready = worker.job->run(worker.slice_start + kTimeSlice);
   current_worker_ = nullptr;
   lock.lock();
+  if (--worker.job->thread_count_ == 0) --running_job_count_;
   end_time_slice(worker);
   if (is_ready && !is_stopped_) {
     queue_.push_job(std::move(worker.job), false, update_time_);
@@ -170,6 +172,19 @@ void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
 size_t get_pool_thread_count() {
   const ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
   return worker == nullptr ? 0 : worker->pool.thread_count_;
+}
+
+size_t count_available_threads(size_t task_count) {
+  const ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
+  if (worker == nullptr) return SIZE_MAX;
+  ExecutorPool& pool = worker->pool;
+  const MutexLock lock(pool.mutex_);
+  const size_t other_queued_count = pool.queue_.get_job_count() - worker->job->is_queued();
+  const size_t idle_count =
+      pool.thread_count_ -
+      std::min(pool.thread_count_, pool.busy_thread_count_ + other_queued_count);
+  return std::max(pool.thread_count_ / (pool.running_job_count_ + other_queued_count),
+                  task_count + idle_count);
 }
 
 void yield_time_slice() {

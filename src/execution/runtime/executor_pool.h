@@ -41,6 +41,7 @@ class ExecutorPool {
  private:
   friend class BlockingScope;
   friend size_t get_pool_thread_count();
+  friend size_t count_available_threads(size_t task_count);
   friend void yield_time_slice();
 
   struct Worker {
@@ -74,6 +75,8 @@ class ExecutorPool {
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   const size_t thread_count_;
   size_t busy_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The number of jobs with a positive Job::thread_count_.
+  size_t running_job_count_ ABSL_GUARDED_BY(mutex_) = 0;
   WorkTimes work_times_ ABSL_GUARDED_BY(mutex_);
   TaskClock::time_point update_time_ ABSL_GUARDED_BY(mutex_) = TaskClock::now();
   std::list<Worker> workers_ ABSL_GUARDED_BY(mutex_);

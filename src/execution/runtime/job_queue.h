@@ -35,13 +35,18 @@ class JobQueue {
     // Works until `deadline`, and returns whether more work is ready. Must not throw. Runs on
     // several threads at once if the job is scheduled while it runs.
     virtual bool run(TaskClock::time_point deadline) = 0;
+    // Needs the same synchronization as the JobQueue.
+    [[nodiscard]] bool is_queued() const { return position_.has_value(); }
 
    private:
+    friend class ExecutorPool;
     friend class JobQueue;
     const int priority_;
     const TaskClock::time_point start_time_ = TaskClock::now();
     // The job's run time so far, divided by the thread count.
     TaskClock::duration used_time_{};
+    // The threads that are inside run(), including suspended ones.
+    size_t thread_count_ = 0;
     // While the job is queued: its level's index, and its entry there.
     std::optional<std::pair<size_t, Jobs::iterator>> position_;
   };

@@ -22,6 +22,8 @@ class PipelineTask {
 
   // Processes batches until `deadline` or until the query is cancelled.
   TaskResult run(TaskClock::time_point deadline);
+  // Returns false once the source has no more rows for this task.
+  [[nodiscard]] bool is_reading() const { return reader_ != nullptr; }
 
  private:
   // Rows that wait for a transform, or for the sink if `stage_index` is the number of transforms.

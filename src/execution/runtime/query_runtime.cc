@@ -8,9 +8,18 @@
 #include "execution/exchange/remote_filter.h"
 #include "execution/exchange/summary_exchange.h"
 #include "execution/operators/shared_rows.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
+
+// Each task has its own tables and buffers, which must be merged later. A pipeline therefore gets
+// only as many tasks as threads are available to it; see journal/large-nodes.md.
+constexpr TaskClock::duration kGrowthCheckInterval = std::chrono::milliseconds(1);
+// A running pipeline gets at most one task for this much of its run time.
+constexpr TaskClock::duration kMinRunTimePerTask = std::chrono::microseconds(250);
+// It gets at least one task for this much, so that the JobQueue decides a long query's share.
+constexpr TaskClock::duration kMaxRunTimePerTask = std::chrono::milliseconds(200);
 
 class RootOperator final : public PhysicalOperator {
  public:
@@ -56,14 +65,28 @@ struct QueryRuntime::Slice {
   // The root operator, if the slice sends an exchange.
   const ExchangeSender* sender = nullptr;
   std::optional<Pipeline> pipeline;
-  std::vector<std::unique_ptr<PipelineTask>> tasks;
   std::atomic<bool> is_stopped = false;
+  size_t max_task_count = 0;
+  // While tasks run, `tasks` and `run_time` belong to the thread that holds `growth_mutex`.
+  std::vector<std::unique_ptr<PipelineTask>> tasks;
+  TaskClock::duration run_time{};
+  Mutex growth_mutex;
+  // Whether the pipeline may get further tasks.
+  std::atomic<bool> can_grow = false;
 
   // These are guarded by mutex_.
   size_t unfinished_task_count = 0;
   std::vector<PipelineTask*> blocked_tasks;
   // A task that blocks is suspended only if no wake-up has arrived since it was resumed.
   uint64_t wake_count = 0;
+
+  // Adds tasks until there are `task_count`, or max_task_count if that is less.
+  void create_tasks(size_t task_count) {
+    while (tasks.size() < std::min(task_count, max_task_count)) {
+      tasks.push_back(std::make_unique<PipelineTask>(context, *pipeline, is_stopped));
+    }
+    if (tasks.size() == max_task_count) can_grow = false;
+  }
 
   void destroy_pipeline() {
     tasks.clear();
@@ -226,18 +249,56 @@ TaskResult QueryRuntime::run_item(WorkItem item, TaskClock::time_point deadline,
   if (item.task == nullptr) {
     start_next_pipeline(slice);
   } else if (slice.sender == nullptr || !slice.sender->is_closed()) {
-    return item.task->run(deadline);
+    return run_task(slice, *item.task, deadline);
   } else {
     slice.context.wake();
   }
   return TaskResult::kFinished;
 }
 
+TaskResult QueryRuntime::run_task(Slice& slice, PipelineTask& task,
+                                  TaskClock::time_point deadline) {
+  while (slice.can_grow) {
+    const TaskClock::time_point start_time = TaskClock::now();
+    const TaskResult result = task.run(std::min(deadline, start_time + kGrowthCheckInterval));
+    const TaskClock::time_point end_time = TaskClock::now();
+    if (context_.evaluation.is_cancelled) return result;
+    if (task.is_reading()) {
+      grow_pipeline(slice, end_time - start_time);
+    } else {
+      slice.can_grow = false;
+    }
+    if (result != TaskResult::kYielded || end_time >= deadline) return result;
+  }
+  return task.run(deadline);
+}
+
+void QueryRuntime::grow_pipeline(Slice& slice, TaskClock::duration added_run_time) {
+  {
+    const MutexLock growth_lock(slice.growth_mutex);
+    slice.run_time += added_run_time;
+    const size_t old_count = slice.tasks.size();
+    slice.create_tasks(std::clamp<size_t>(count_available_threads(old_count),
+                                          slice.run_time / kMaxRunTimePerTask,
+                                          slice.run_time / kMinRunTimePerTask));
+    if (slice.tasks.size() == old_count) return;
+    const MutexLock lock(mutex_);
+    queue_tasks(slice, old_count);
+  }
+  callbacks_.on_ready();
+}
+
+void QueryRuntime::queue_tasks(Slice& slice, size_t first_index) {
+  for (const auto& task : std::span(slice.tasks).subspan(first_index)) {
+    ready_items_.push_front({&slice, task.get()});
+    ++slice.unfinished_task_count;
+  }
+}
+
 void QueryRuntime::finish_item(WorkItem item, TaskResult result, uint64_t wake_count) {
   Slice& slice = *item.slice;
   if (item.task == nullptr) {
-    slice.unfinished_task_count = slice.tasks.size();
-    for (const auto& task : slice.tasks) ready_items_.push_front({&slice, task.get()});
+    queue_tasks(slice, 0);
     if (slice.tasks.empty()) --unfinished_slice_count_;
   } else if (result == TaskResult::kFinished) {
     if (--slice.unfinished_task_count == 0) ready_items_.push_front({&slice});
@@ -268,12 +329,12 @@ void QueryRuntime::start_next_pipeline(Slice& slice) {
     return;
   }
   slice.is_stopped = false;
-  const size_t task_count = std::clamp<size_t>(slice.pipeline->source->get_max_reader_count(), 1,
-                                               context_.max_task_count);
-  while (slice.tasks.size() < task_count) {
-    slice.tasks.push_back(
-        std::make_unique<PipelineTask>(slice.context, *slice.pipeline, slice.is_stopped));
-  }
+  slice.run_time = {};
+  slice.can_grow = true;
+  const size_t reader_count = slice.pipeline->source->get_max_reader_count();
+  slice.max_task_count = std::clamp<size_t>(reader_count, 1, context_.max_task_count);
+  slice.create_tasks(
+      reader_count == SIZE_MAX || slice.max_task_count == 1 ? 1 : count_available_threads());
 }
 
 void QueryRuntime::destroy_operators() {

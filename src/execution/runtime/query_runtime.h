@@ -56,6 +56,10 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   void wake_slice(Slice& slice);
   TaskResult run_item(WorkItem item, TaskClock::time_point deadline,
                       std::optional<SendBatch>& send_batch) ABSL_LOCKS_EXCLUDED(mutex_);
+  TaskResult run_task(Slice& slice, PipelineTask& task, TaskClock::time_point deadline);
+  // Adds tasks if more threads have become available. Called by an unfinished task of `slice`.
+  void grow_pipeline(Slice& slice, TaskClock::duration added_run_time) ABSL_LOCKS_EXCLUDED(mutex_);
+  void queue_tasks(Slice& slice, size_t first_index) MPP_REQUIRES(mutex_);
   // Queues what follows from the item's `result`. `wake_count` is the slice's before the item ran.
   void finish_item(WorkItem item, TaskResult result, uint64_t wake_count) MPP_REQUIRES(mutex_);
   void start_next_pipeline(Slice& slice);
