@@ -1,6 +1,6 @@
 #include "common/memory_pool.h"
 
-#include <absl/base/no_destructor.h>
+#include <sched.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -71,27 +71,48 @@ char* map_huge_pages(size_t byte_count) {
   return block;
 }
 
+// Each group of cores has its own free lists and its own part of the arena, so that few threads
+// contend for each mutex.
+constexpr size_t kMaxStripeCount = 64;
+constexpr size_t kCoresPerStripe = 2;
+constinit std::atomic<size_t> stripe_count = 1;
+
+size_t get_own_stripe_index() {
+  return stripe_count == 1 ? 0
+                           : static_cast<size_t>(sched_getcpu()) / kCoresPerStripe % stripe_count;
+}
+
 // Huge pages that are divided into smaller blocks. It never returns memory to the kernel.
 class BlockArena {
  public:
-  explicit BlockArena(size_t byte_count) : region_(map_huge_pages(byte_count), byte_count) {
-    free_ranges_.add_range(region_);
+  BlockArena(size_t byte_count, size_t part_count)
+      : part_byte_count_(std::max(byte_count / part_count / kHugePageBytes, size_t{1}) *
+                         kHugePageBytes),
+        region_(map_huge_pages(part_byte_count_ * part_count)),
+        parts_(part_count) {
+    char* start = region_;
+    for (Part& part : parts_) {
+      const MutexLock lock(part.mutex);
+      part.free_ranges.add_range(
+          {std::exchange(start, start + part_byte_count_), part_byte_count_});
+    }
   }
 
   [[nodiscard]] bool contains_block(const void* block) const {
-    return reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region_.data()) <
-           region_.size();
+    return get_part_index(block) < parts_.size();
   }
 
-  // Returns null if no free range is large enough.
-  void* take_block(size_t byte_count) {
-    const MutexLock lock(mutex_);
-    return free_ranges_.take_bytes(byte_count + kGapBytes);
+  // Returns null if the stripe's part has no free range that is large enough.
+  void* take_block(size_t stripe_index, size_t byte_count) {
+    Part& part = parts_[stripe_index % parts_.size()];
+    const MutexLock lock(part.mutex);
+    return part.free_ranges.take_bytes(byte_count + kGapBytes);
   }
 
   void return_block(void* block, size_t byte_count) {
-    const MutexLock lock(mutex_);
-    free_ranges_.add_range({static_cast<char*>(block), byte_count + kGapBytes});
+    Part& part = parts_[get_part_index(block)];
+    const MutexLock lock(part.mutex);
+    part.free_ranges.add_range({static_cast<char*>(block), byte_count + kGapBytes});
   }
 
  private:
@@ -99,9 +120,19 @@ class BlockArena {
   // one set of the L1 cache.
   static constexpr size_t kGapBytes = kCacheLineBytes;
 
-  const std::span<char> region_;
-  Mutex mutex_;
-  FreeRanges free_ranges_ ABSL_GUARDED_BY(mutex_);
+  struct alignas(kCacheLineBytes) Part {
+    Mutex mutex;
+    FreeRanges free_ranges ABSL_GUARDED_BY(mutex);
+  };
+
+  [[nodiscard]] size_t get_part_index(const void* block) const {
+    return (reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region_)) /
+           part_byte_count_;
+  }
+
+  const size_t part_byte_count_;
+  char* const region_;
+  std::vector<Part> parts_;
 };
 
 // Set at most once, and never destroyed.
@@ -183,23 +214,40 @@ class FreeLists {
 // These have no destructors, so blocks can be released while the thread or the process exits.
 constinit thread_local FreeLists thread_lists;
 constinit thread_local size_t thread_limit_bytes = kMaxThreadCacheBytes;
-constinit Mutex shared_mutex;
-constinit FreeLists shared_lists ABSL_GUARDED_BY(shared_mutex);
-constinit std::atomic<size_t> shared_limit_bytes = 0;
+struct alignas(kCacheLineBytes) SharedLists {
+  Mutex mutex;
+  FreeLists lists ABSL_GUARDED_BY(mutex);
+
+  void* pop_block(SizeClass size_class) {
+    const MutexLock lock(mutex);
+    return lists.pop_block(size_class);
+  }
+};
+constinit std::array<SharedLists, kMaxStripeCount> stripes;
+constinit std::atomic<size_t> stripe_limit_bytes = 0;
 
 struct ThreadCacheCleanup {
   ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
 };
 
-void* create_block(size_t byte_count) {
-  if (byte_count >= kHugePageBytes) return map_huge_pages(byte_count);
+// Reuses a block of another stripe if possible, because the kernel would clear new pages.
+void* obtain_large_block(size_t stripe_index, SizeClass size_class) {
+  for (size_t offset = 1; offset < stripe_count; ++offset) {
+    if (void* block = stripes[(stripe_index + offset) % stripe_count].pop_block(size_class))
+      return block;
+  }
+  return map_huge_pages(size_class.byte_count);
+}
+
+void* create_small_block(size_t stripe_index, size_t byte_count) {
   if (BlockArena* arena = block_arena) {
-    if (void* block = arena->take_block(byte_count)) return block;
+    if (void* block = arena->take_block(stripe_index, byte_count)) return block;
     // The arena is full, so the cached free blocks are returned to it. Unused blocks of an earlier
     // workload could otherwise occupy it indefinitely.
-    const MutexLock lock(shared_mutex);
-    shared_lists.destroy_small_blocks();
-    if (void* block = arena->take_block(byte_count)) return block;
+    SharedLists& stripe = stripes[stripe_index];
+    const MutexLock lock(stripe.mutex);
+    stripe.lists.destroy_small_blocks();
+    if (void* block = arena->take_block(stripe_index, byte_count)) return block;
   }
   return create_heap_block(byte_count);
 }
@@ -214,11 +262,13 @@ void* allocate_block(size_t byte_count) {
   if (byte_count > kMaxBlockBytes) throw std::bad_alloc();
   const SizeClass size_class(byte_count);
   void* block = byte_count <= kMaxThreadBlockBytes ? thread_lists.pop_block(size_class) : nullptr;
-  if (block == nullptr) {
-    const MutexLock lock(shared_mutex);
-    block = shared_lists.pop_block(size_class);
-  }
-  return block != nullptr ? block : create_block(size_class.byte_count);
+  if (block != nullptr) return block;
+  const size_t stripe_index = get_own_stripe_index();
+  block = stripes[stripe_index].pop_block(size_class);
+  if (block != nullptr) return block;
+  return size_class.byte_count >= kHugePageBytes
+             ? obtain_large_block(stripe_index, size_class)
+             : create_small_block(stripe_index, size_class.byte_count);
 }
 
 void release_block(void* block, size_t byte_count) noexcept {
@@ -227,18 +277,20 @@ void release_block(void* block, size_t byte_count) noexcept {
   }
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
   if (byte_count > kMaxThreadBlockBytes) {
-    const MutexLock lock(shared_mutex);
-    return shared_lists.push_block(block, SizeClass(byte_count), shared_limit_bytes);
+    SharedLists& stripe = stripes[get_own_stripe_index()];
+    const MutexLock lock(stripe.mutex);
+    return stripe.lists.push_block(block, SizeClass(byte_count), stripe_limit_bytes);
   }
   // A full cache gives up a share of all its classes. Passing on only this block would let unused
   // classes fill it, and every later allocation would contend for the shared lists.
   if (thread_lists.get_byte_count() + 2 * byte_count > thread_limit_bytes &&
-      shared_limit_bytes > 0) {
-    const MutexLock lock(shared_mutex);
+      stripe_limit_bytes > 0) {
+    SharedLists& stripe = stripes[get_own_stripe_index()];
+    const MutexLock lock(stripe.mutex);
     // The analysis cannot see that evict_blocks() calls this function under the lock.
-    const auto share_block = [](void* evicted, SizeClass size_class)
+    const auto share_block = [&](void* evicted, SizeClass size_class)
                                  ABSL_NO_THREAD_SAFETY_ANALYSIS {
-                                   shared_lists.push_block(evicted, size_class, shared_limit_bytes);
+                                   stripe.lists.push_block(evicted, size_class, stripe_limit_bytes);
                                  };
     thread_lists.evict_blocks(thread_limit_bytes / 2, share_block);
   }
@@ -246,14 +298,22 @@ void release_block(void* block, size_t byte_count) noexcept {
   thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
 }
 
+void set_block_pool_thread_count(size_t thread_count) {
+  set_block_cache_limit(0);
+  stripe_count = std::clamp<size_t>(thread_count / kCoresPerStripe, 1, kMaxStripeCount);
+}
+
 void create_block_arena(size_t byte_count) {
   if (kIsPoolEnabled && block_arena == nullptr)
-    block_arena = new BlockArena(byte_count / kHugePageBytes * kHugePageBytes);
+    block_arena = new BlockArena(byte_count, stripe_count);
 }
 
 void set_block_cache_limit(size_t byte_count) {
-  const MutexLock lock(shared_mutex);
-  shared_lists.trim_lists(shared_limit_bytes = byte_count);
+  stripe_limit_bytes = byte_count / stripe_count;
+  for (SharedLists& stripe : std::span(stripes).first(stripe_count)) {
+    const MutexLock lock(stripe.mutex);
+    stripe.lists.trim_lists(stripe_limit_bytes);
+  }
 }
 
 }  // namespace mpp

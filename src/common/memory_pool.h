@@ -15,6 +15,10 @@ inline constexpr size_t kCacheLineBytes = 64;
 void* allocate_block(size_t byte_count);
 void release_block(void* block, size_t byte_count) noexcept;
 
+// Divides the pool into stripes with separate locks, for `thread_count` busy threads. Call it
+// before the next two functions.
+void set_block_pool_thread_count(size_t thread_count);
+
 // Sets how many bytes of large released blocks this process keeps. The default is 0.
 void set_block_cache_limit(size_t byte_count);
 

@@ -46,8 +46,6 @@ constexpr std::chrono::milliseconds kCacheResizeInterval{100};
 // its durable state.
 void exit_without_destructors(int exit_code, Datum /*argument*/) { _exit(exit_code); }
 
-// Enough for the hash tables of the queries that run at one time on a small node.
-constexpr size_t kMaxBlockCacheBytes = 1 << 30;
 constexpr char kRowIdDirectory[] = "mpp_row_ids";
 // Its files can be rebuilt, and base backups skip names with this prefix.
 constexpr char kKeyFileDirectory[] = "pgsql_tmp_mpp_keys";
@@ -80,13 +78,20 @@ EngineOptions make_engine_options() {
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
+// Returns enough bytes for the hash tables of the queries that run at one time.
+size_t get_max_block_cache_bytes() {
+  constexpr size_t kBytesPerThread = 256 << 20;
+  return kBytesPerThread * std::max<size_t>(get_executor_thread_count(), 4);
+}
+
 // A fresh page costs a fault and zeroing, and on a virtual machine a fault in the hypervisor too.
 // Once the segment cache is full, memory saves more time by holding segments, and each of
 // malloc()'s arenas would retain its own.
 void retain_freed_memory(bool is_cache_full) {
   constexpr size_t kMaxMmapThreshold = 32 << 20;
   const size_t limit_bytes = get_memory_limit_bytes();
-  set_block_cache_limit(std::min(limit_bytes / (is_cache_full ? 16 : 4), kMaxBlockCacheBytes));
+  set_block_cache_limit(
+      std::min(limit_bytes / (is_cache_full ? 16 : 4), get_max_block_cache_bytes()));
   const auto heap_bytes =
       static_cast<int>(std::min(limit_bytes / (is_cache_full ? 256 : 16), kMaxMmapThreshold));
   mallopt(M_MMAP_THRESHOLD, heap_bytes);
@@ -99,8 +104,7 @@ void retain_freed_memory(bool is_cache_full) {
 void use_huge_pages() {
   // A node with less memory cannot spare pages that stay resident.
   constexpr size_t kMinArenaBytes = 64 << 20;
-  constexpr size_t kMaxArenaBytes = 512 << 20;
-  const size_t byte_count = std::min(get_memory_limit_bytes() / 8, kMaxArenaBytes);
+  const size_t byte_count = std::min(get_memory_limit_bytes() / 8, get_max_block_cache_bytes() / 2);
   if (byte_count >= kMinArenaBytes) create_block_arena(byte_count);
 }
 
@@ -158,6 +162,7 @@ void run_engine() {
   prepare_directories();
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();
+  set_block_pool_thread_count(get_executor_thread_count());
   retain_freed_memory(false);
   use_huge_pages();
   const EngineOptions options = make_engine_options();
