@@ -5,8 +5,8 @@
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/remote_filter.h"
 #include "execution/join/hash_join.h"
+#include "execution/join/probe_bounds.h"
 #include "execution/operators/operators.h"
-#include "execution/scan/key_bounds.h"
 #include "storage/encoding/order_key.h"
 
 namespace mpp {
@@ -14,8 +14,6 @@ namespace {
 
 // A smaller exchange costs less than the wait for the bounds.
 constexpr double kMinExchangeRowCount = 50'000;
-// Sending and indexing a build row takes far longer than examining this many probe rows.
-constexpr double kMaxProbeRowsPerBuildRow = 8;
 
 struct CacheState {
   // The fingerprint of this node's part of the dimension; 0 if unknown.
@@ -64,16 +62,11 @@ MergedSummary merge_summaries(const std::vector<NodeSummary>& summaries) {
 std::optional<std::pair<const PlanNode*, ColumnId>> find_source_scan(
     const PlanNode& node, ColumnId column_id, const std::vector<NodeIndex>& processes,
     const std::vector<NodeIndex>& participants) {
-  std::vector<std::pair<const PlanNode*, ColumnId>> targets;
-  const bool is_traced =
-      visit_filter_targets(node, column_id, [&](const PlanNode& target, ColumnId target_column_id) {
-        targets.emplace_back(&target, target_column_id);
-        return true;
-      });
-  if (!is_traced || targets.size() != 1) return std::nullopt;
-  const auto [target, target_column_id] = targets[0];
+  const auto source = find_only_filter_target(node, column_id);
+  if (!source) return std::nullopt;
+  const auto [target, target_column_id] = *source;
   if (std::holds_alternative<ScanOperator>(target->operation) && processes == participants)
-    return targets[0];
+    return source;
   const auto* exchange = std::get_if<ExchangeOperator>(&target->operation);
   if (exchange == nullptr) return std::nullopt;
   return find_source_scan(target->children[0], target_column_id, exchange->senders, participants);
@@ -83,11 +76,6 @@ std::optional<std::pair<const PlanNode*, ColumnId>> find_source_scan(
   throw_error(sqlstate::kCachedBroadcastMissing,
               "a data node does not have the current rows of exchange {} in its cache",
               exchange_node.id);
-}
-
-bool is_plain_integer(TypeId type_id) {
-  return type_id != TypeId::kNumeric && type_id != TypeId::kOpaque &&
-         get_physical_type(type_id) == PhysicalType::kInt64;
 }
 
 }  // namespace
@@ -149,12 +137,8 @@ class SummaryExchange::Operator final : public PhysicalOperator {
 
   void advance_bounds(const BoundsFilter& filter) {
     if (!finder_) {
-      const QueryEnvironment& environment = slice_.query.environment;
-      const auto table = environment.tables.find(
-          std::get<ScanOperator>(filter.probe_scan->operation).get_capture_key());
-      finder_.emplace(slice_.get_operator_context(*filter.probe_scan),
-                      table == environment.tables.end() ? nullptr : table->second,
-                      filter.probe_column_id, filter.max_probe_row_count);
+      finder_ = make_bounds_finder(slice_, *filter.probe_scan, filter.probe_column_id,
+                                   filter.max_probe_row_count);
     }
     if (!finder_->advance()) return;
     summary_.bounds.push_back(finder_->get_bounds());
@@ -218,7 +202,7 @@ class SummaryExchange::Operator final : public PhysicalOperator {
   std::unique_ptr<StreamReceiver> receiver_;
 
   std::map<uint32_t, BoundsFilter>::const_iterator next_bounds_filter_;
-  std::optional<KeyBoundsFinder> finder_;
+  std::unique_ptr<KeyBoundsFinder> finder_;
   NodeSummary summary_;
   bool is_summary_complete_ = false;
   std::vector<NodeSummary> summaries_;
@@ -255,14 +239,8 @@ void SummaryExchange::plan_cached_broadcasts(QueryContext& query, const PlanNode
 }
 
 void SummaryExchange::plan_subtree(const QueryContext& query, const PlanNode& node) {
-  const auto* join = std::get_if<JoinOperator>(&node.operation);
-  if (join != nullptr && !tracks_build_matches(join->kind)) {
-    for (size_t index = 0; index < join->left_keys.size(); ++index) {
-      if (is_plain_integer(query.get_type_id(join->left_keys[index])) &&
-          is_plain_integer(query.get_type_id(join->right_keys[index]))) {
-        plan_bounds_filter(node, index);
-      }
-    }
+  if (const auto* join = std::get_if<JoinOperator>(&node.operation)) {
+    for (const size_t index : list_bounded_keys(query, *join)) plan_bounds_filter(node, index);
   }
   const auto filter = query.remote_filters.find(node.id);
   if (filter != query.remote_filters.end() && filter->second.cacheable_build != nullptr) {

@@ -5,8 +5,10 @@
 #include "common/mutex.h"
 #include "execution/join/join_prober.h"
 #include "execution/join/join_table_cache.h"
+#include "execution/join/probe_bounds.h"
 #include "execution/join/spilled_join.h"
 #include "execution/operators/operators.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
@@ -138,22 +140,22 @@ class HashJoin final : public PhysicalOperator {
         reservation_(context_.memory_budget),
         build_buffer_(reservation_),
         spilled_build_(context_, layout_.build.key_indexes, 0) {
-    InputRequirements build_requirements{layout_.build_columns};
     for (JoinFilter& filter : requirements.join_filters) {
       const bool is_on_probe = contains_column(node.children[0].output_columns, filter.column_id);
-      (is_on_probe ? probe_filters_ : build_requirements.join_filters).push_back(std::move(filter));
+      (is_on_probe ? probe_filters_ : build_filters_).push_back(std::move(filter));
     }
-    is_build_filtered_ = !build_requirements.join_filters.empty();
     const QueryEnvironment& environment = slice.query.environment;
-    if (environment.join_table_cache != nullptr && !is_build_filtered_) {
+    if (environment.join_table_cache != nullptr && build_filters_.empty()) {
       cache_key_ = JoinTableCache::make_key(node.children[1], layout_, environment);
     }
     if (cache_key_) table_ = environment.join_table_cache->find_table(*cache_key_);
     if (table_) {
       slice.get_counters(node.children[1]).row_count += table_->get_row_count();
-    } else {
-      build_input_.open(std::move(build_requirements));
+      return;
     }
+    // A table that will be cached must have all its rows.
+    if (!cache_key_) bounds_filter_ = LocalBoundsFilter::create(slice, node);
+    if (!bounds_filter_) open_build_input();
   }
 
   std::optional<Pipeline> get_next_pipeline() override {
@@ -176,8 +178,32 @@ class HashJoin final : public PhysicalOperator {
   }
 
  private:
+  void open_build_input() {
+    is_build_filtered_ = !build_filters_.empty();
+    build_input_.open({layout_.build_columns, std::move(build_filters_)});
+  }
+
+  Pipeline make_job_pipeline(std::vector<BuildJob> jobs) {
+    Pipeline pipeline = make_pipeline(std::make_shared<JobSource>(std::move(jobs)), counters_);
+    set_sink(pipeline, counters_, [] { return std::make_unique<DiscardingWriter>(); });
+    return pipeline;
+  }
+
+  // A BuildJob, which finally opens the build input.
+  bool advance_bounds_filter() {
+    if (!bounds_filter_->finder->advance()) return false;
+    const IntegerRange bounds = bounds_filter_->finder->get_bounds();
+    if (bounds.min != INT64_MIN || bounds.max != INT64_MAX) {
+      build_filters_.push_back({bounds_filter_->build_key, KeyFilter::create_range(bounds)});
+    }
+    bounds_filter_.reset();
+    open_build_input();
+    return true;
+  }
+
   std::optional<Pipeline> get_next_build_pipeline() {
     if (table_) return std::nullopt;
+    if (bounds_filter_) return make_job_pipeline({[this] { return advance_bounds_filter(); }});
     if (std::optional<Pipeline> pipeline = build_input_.get_next_pipeline()) {
       if (pipeline->has_sink()) return pipeline;
       set_sink(*pipeline, counters_, [this] {
@@ -188,15 +214,14 @@ class HashJoin final : public PhysicalOperator {
     use_cached_broadcast();
     if (table_ || build_buffer_.is_spilling()) return std::nullopt;
     if (!new_table_) {
-      new_table_ = std::make_shared<JoinTable>(layout_.build, build_buffer_.take_batches(),
-                                               slice_.query.max_task_count);
+      new_table_ = std::make_shared<JoinTable>(
+          layout_.build, build_buffer_.take_batches(),
+          std::min(slice_.query.max_task_count, count_available_threads()));
     }
     for (auto jobs = new_table_->get_next_jobs(); !jobs.empty();
          jobs = new_table_->get_next_jobs()) {
       if (new_table_->get_row_count() >= kMinRowsForBuildTasks) {
-        Pipeline pipeline = make_pipeline(std::make_shared<JobSource>(std::move(jobs)), counters_);
-        set_sink(pipeline, counters_, [] { return std::make_unique<DiscardingWriter>(); });
-        return pipeline;
+        return make_job_pipeline(std::move(jobs));
       }
       for (const BuildJob& job : jobs) {
         while (!job()) {
@@ -301,6 +326,8 @@ class HashJoin final : public PhysicalOperator {
   PlanInput build_input_;
   const JoinLayout layout_;
   std::vector<JoinFilter> probe_filters_;
+  std::vector<JoinFilter> build_filters_;
+  std::optional<LocalBoundsFilter> bounds_filter_;
 
   MemoryReservation reservation_;
   BuildBuffer build_buffer_;

@@ -1,0 +1,41 @@
+#pragma once
+
+// Bounds filters: the range of a join's probe keys restricts its build side. This file finds the
+// range within one process, and exchange/summary_exchange.h unites those of several.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "execution/pipeline/pipeline.h"
+#include "execution/scan/key_bounds.h"
+
+namespace mpp {
+
+// Storing and indexing a build row takes far longer than examining this many probe rows.
+inline constexpr double kMaxProbeRowsPerBuildRow = 8;
+
+// Returns the indexes of the keys for which build rows outside the probe keys' range have no
+// effect.
+std::vector<size_t> list_bounded_keys(const QueryContext& query, const JoinOperator& join);
+
+// Returns the one leaf or exchange of the slice that yields all non-NULL values of `column_id`,
+// with the column's id there.
+std::optional<std::pair<const PlanNode*, ColumnId>> find_only_filter_target(const PlanNode& node,
+                                                                            ColumnId column_id);
+
+std::unique_ptr<KeyBoundsFinder> make_bounds_finder(const SliceContext& slice,
+                                                    const PlanNode& scan_node, ColumnId column_id,
+                                                    double max_row_count);
+
+// The bounds filter of a join whose keys come from two scans of its own slice.
+struct LocalBoundsFilter {
+  // Returns nullopt unless the build side is large and the probe side's scan has a filter.
+  static std::optional<LocalBoundsFilter> create(const SliceContext& slice,
+                                                 const PlanNode& join_node);
+
+  ColumnId build_key = 0;
+  std::unique_ptr<KeyBoundsFinder> finder;
+};
+
+}  // namespace mpp
