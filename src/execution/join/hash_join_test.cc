@@ -272,6 +272,25 @@ TEST_F(HashJoinTest, BuildsLargeTablesInParallelAndSpillsThem) {
   }
 }
 
+TEST_F(HashJoinTest, LinksEqualKeysThatSeveralTasksInsert) {
+  constexpr uint32_t kKeyCount = 200'000;
+  constexpr uint32_t kRowCount = 3 * kKeyCount;
+  const PlanNode root = builder_.make_equijoin(JoinKind::kInner, builder_.make_integer_scan(0, 2),
+                                               builder_.make_integer_scan(1, 2));
+  // The larger gap makes the index rank its keys.
+  for (const int64_t gap : {1, 20}) {
+    const auto get_key = [&](int64_t index) { return index % kKeyCount * gap; };
+    std::vector<int> match_counts(kRowCount);
+    for (const Row& row : get_rows(run(root,
+                                       {{make_integer_batch(kKeyCount, get_key, get_identity)},
+                                        {make_integer_batch(kRowCount, get_key, get_identity)}},
+                                       kUnlimitedBytes, 4))) {
+      match_counts[std::get<int64_t>(row[3])] += row[0] == row[2];
+    }
+    EXPECT_EQ(std::ranges::count(match_counts, 1), kRowCount);
+  }
+}
+
 TEST_F(HashJoinTest, JoinsOneKeyThatExceedsTheBudgetInBoundedBatches) {
   const auto get_skewed_key = [](int64_t index) { return index % 10 == 0 ? index : 1; };
   const std::vector<std::vector<Batch>> inputs = {

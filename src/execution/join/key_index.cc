@@ -185,9 +185,12 @@ void KeyIndex::choose_representation() {
   } else {
     hashes_ = allocate_array<uint64_t>(row_count_);
     table_.reset(row_count_);
-    deferred_rows_by_partition_.resize(
-        std::clamp<size_t>(row_count_ / kRowsPerStep, 1, std::max<size_t>(max_task_count_, 1)));
+    deferred_rows_by_partition_.resize(choose_job_count(row_count_));
   }
+}
+
+size_t KeyIndex::choose_job_count(size_t row_count) const {
+  return std::clamp<size_t>(row_count / kRowsPerStep, 1, std::max<size_t>(max_task_count_, 1));
 }
 
 void KeyIndex::rank_keys() {
@@ -203,20 +206,27 @@ std::vector<BuildJob> KeyIndex::get_next_jobs() {
   std::vector<BuildJob> jobs;
   const int phase = phase_++;
   const size_t partition_count = deferred_rows_by_partition_.size();
+  const auto divide_rows = [&](uint64_t job_count, void (KeyIndex::*process)(uint32_t, uint32_t)) {
+    for (uint64_t index = 0; index < job_count; ++index) {
+      jobs.push_back(make_range_job(row_count_ * index / job_count,
+                                    row_count_ * (index + 1) / job_count,
+                                    std::bind_front(process, this)));
+    }
+  };
   if (phase == 0) {
     jobs.emplace_back([this] {
       choose_representation();
       return true;
     });
+  } else if (phase == 1 && keys_.empty()) {
+    divide_rows(1, &KeyIndex::link_rows_without_key);
   } else if (phase == 1 && is_array_) {
-    jobs.push_back(
-        make_range_job(0, row_count_, std::bind_front(&KeyIndex::insert_into_array, this)));
+    // Threads would contend for the elements of a small array.
+    const size_t job_count = choose_job_count(std::min<uint64_t>(row_count_, array_size_));
+    divide_rows(job_count, job_count > 1 ? &KeyIndex::insert_into_array<true>
+                                         : &KeyIndex::insert_into_array<false>);
   } else if (phase == 1) {
-    for (uint64_t index = 0; index < partition_count; ++index) {
-      jobs.push_back(make_range_job(row_count_ * index / partition_count,
-                                    row_count_ * (index + 1) / partition_count,
-                                    std::bind_front(&KeyIndex::hash_rows, this)));
-    }
+    divide_rows(partition_count, &KeyIndex::hash_rows);
   } else if (phase == 2 && !is_array_) {
     for (size_t index = 0; index < partition_count; ++index) {
       jobs.push_back(make_range_job(
@@ -231,22 +241,48 @@ std::vector<BuildJob> KeyIndex::get_next_jobs() {
   return jobs;
 }
 
+template <bool kIsConcurrent>
 void KeyIndex::insert_into_array(uint32_t begin, uint32_t end) {
-  const int64_t* keys = keys_.empty() ? nullptr : keys_[0].get_values<int64_t>();
-  uint32_t inserted_count = 0;
+  const uint32_t count = end - begin;
+  const std::shared_ptr<uint32_t[]> index_array = allocate_array<uint32_t>(count);
+  uint32_t* indexes = index_array.get();
+  const uint32_t missing_index = array_size_;
+  compute_array_indexes(keys_[0].get_values<int64_t>() + begin, missing_index, {indexes, count});
+  uint32_t* array = array_.get();
+  uint32_t* next_rows = next_rows_.get();
+  const uint8_t* is_included = is_included_.get();
+  bool has_rows = false;
   uint32_t combined_next_rows = kNoRow;
+  const auto locate = [=](size_t index) { return array + indexes[index]; };
+  visit_with_prefetch(0, count, array_size_ * sizeof(uint32_t), locate, [&](size_t index) {
+    const uint32_t row = begin + index;
+    if (is_included != nullptr && !is_included[row]) return;
+    combined_next_rows &= next_rows[row] =
+        kIsConcurrent ? std::atomic_ref(*locate(index)).exchange(row, std::memory_order_relaxed)
+                      : std::exchange(*locate(index), row);
+    has_rows = true;
+  });
+  if (has_rows) has_rows_ = true;
+  if (combined_next_rows != kNoRow) has_duplicates_ = true;
+}
+
+void KeyIndex::link_rows_without_key(uint32_t begin, uint32_t end) {
+  uint32_t first_row = array_[0];
   for (uint32_t index = begin; index < end; ++index) {
     // Rows are prepended, and a cross join must emit those of VALUES or a function in their order.
-    const uint32_t row = keys == nullptr ? row_count_ - 1 - index : index;
-    if (!is_row_included(row)) continue;
-    const uint32_t offset = keys == nullptr ? 0 : keys[row] - min_key_;
-    uint32_t& first_row = array_[ranks_ ? ranks_->get_rank(offset) : offset];
-    combined_next_rows &= next_rows_[row] = first_row;
-    first_row = row;
-    ++inserted_count;
+    const uint32_t row = row_count_ - 1 - index;
+    if (is_row_included(row)) next_rows_[row] = std::exchange(first_row, row);
   }
-  if (inserted_count > 0) has_rows_ = true;
-  if (combined_next_rows != kNoRow) has_duplicates_ = true;
+  array_[0] = first_row;
+  has_rows_ = first_row != kNoRow;
+  has_duplicates_ = has_rows_ && next_rows_[first_row] != kNoRow;
+}
+
+void KeyIndex::compute_array_indexes(const int64_t* keys, uint32_t missing_index,
+                                     std::span<uint32_t> indexes) const {
+  compute_offsets(keys, indexes.size(), min_key_, key_range_size_,
+                  ranks_ ? key_range_size_ : missing_index, indexes.data());
+  if (ranks_) ranks_->replace_by_ranks(indexes, missing_index);
 }
 
 void KeyIndex::hash_rows(uint32_t begin, uint32_t end) {
@@ -331,9 +367,7 @@ void KeyIndex::find_rows(std::span<const Vector> keys, std::span<uint32_t> rows)
   if (is_array_) {
     const uint32_t* array = array_.get();
     const uint32_t missing_index = array != nullptr ? array_size_ : kNoRow;
-    compute_offsets(normalized_keys[0].get_values<int64_t>(), rows.size(), min_key_,
-                    key_range_size_, ranks_ ? key_range_size_ : missing_index, rows.data());
-    if (ranks_) ranks_->replace_by_ranks(rows, missing_index);
+    compute_array_indexes(normalized_keys[0].get_values<int64_t>(), missing_index, rows);
     if (array != nullptr) {
       look_up_rows({array, array_size_ + 1}, rows.data(), rows.size(), rows.data());
     }

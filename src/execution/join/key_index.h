@@ -46,7 +46,13 @@ class KeyIndex {
 
   void choose_representation();
   void rank_keys();
+  [[nodiscard]] size_t choose_job_count(size_t row_count) const;
+  template <bool kIsConcurrent>
   void insert_into_array(uint32_t begin, uint32_t end);
+  void link_rows_without_key(uint32_t begin, uint32_t end);
+  // A key that has no element of array_ gets `missing_index`.
+  void compute_array_indexes(const int64_t* keys, uint32_t missing_index,
+                             std::span<uint32_t> indexes) const;
   void hash_rows(uint32_t begin, uint32_t end);
   void insert_into_partition(size_t partition_index, uint32_t begin, uint32_t end);
   void insert_rows(std::span<const uint32_t> rows, size_t end_bucket_index,

@@ -1,5 +1,7 @@
 #include "execution/join/key_ranks.h"
 
+#include <bit>
+
 #include "common/prefetch.h"
 #include "common/simd.h"
 

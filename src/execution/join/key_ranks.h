@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -21,13 +20,8 @@ class KeyRanks {
   // Call it after the last add_offset(). Returns the number of members.
   uint32_t assign_ranks();
 
-  // Returns the number of smaller members.
-  [[nodiscard]] uint32_t get_rank(uint32_t offset) const {
-    const Block block = blocks_[offset / kBlockSize];
-    return block.first_rank + std::popcount(block.members & ((1U << offset % kBlockSize) - 1));
-  }
-  // Replaces each member by its rank, and other offsets, which are at most `limit`, by
-  // `other_rank`.
+  // Replaces each member by its rank, the number of smaller members, and other offsets, which are
+  // at most `limit`, by `other_rank`.
   void replace_by_ranks(std::span<uint32_t> offsets, uint32_t other_rank) const;
   [[nodiscard]] size_t get_byte_count() const { return blocks_.size() * sizeof(Block); }
 

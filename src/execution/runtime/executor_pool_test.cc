@@ -35,6 +35,29 @@ TEST(ExecutorPool, YieldingJobLetsAnotherRunOnTheOnlyThread) {
   EXPECT_TRUE(has_other_run);
 }
 
+TEST(ExecutorPool, JobGetsTheThreadsThatOthersDoNotUse) {
+  constexpr size_t kThreadCount = 8;
+  for (const size_t other_job_count : {0, 3, 7}) {
+    std::latch started(static_cast<ptrdiff_t>(other_job_count));
+    std::latch finished(1);
+    ExecutorPool pool(kThreadCount);
+    for (size_t index = 0; index < other_job_count; ++index) {
+      pool.schedule(std::make_shared<FunctionJob>([&] {
+                      started.count_down();
+                      finished.wait();
+                    }),
+                    false);
+    }
+    started.wait();
+    pool.schedule(std::make_shared<FunctionJob>([&] {
+                    EXPECT_EQ(count_available_threads(), kThreadCount - other_job_count);
+                    finished.count_down();
+                  }),
+                  false);
+    finished.wait();
+  }
+}
+
 TEST(ExecutorPool, BlockedJobsDoNotCountTowardTheThreadLimit) {
   constexpr int kJobCount = 40;
   constexpr int kThreadCount = 2;
