@@ -436,7 +436,9 @@ NodeActivity NodeQueryManager::take_activity() {
           segment_loader_.count_waiting_scans(),
           (work_times_.queued_time - previous.queued_time) / elapsed,
           static_cast<double>(memory_budget_.get_used_bytes()) /
-              static_cast<double>(options_.memory_limit_bytes)};
+              static_cast<double>(options_.memory_limit_bytes),
+          options_.thread_count,
+          options_.memory_limit_bytes};
 }
 
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {

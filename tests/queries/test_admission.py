@@ -5,6 +5,7 @@ import pytest
 
 from harness import wait_until
 from harness.accounts import run_in_background
+from harness.explain import set_estimated_row_counts
 
 LARGE_ROW_COUNT = 600_000
 MEDIUM_ROW_COUNT = 30_000
@@ -165,3 +166,23 @@ def test_query_in_the_message_of_a_cursor_is_admitted(cluster):
         " FROM mpp.queries WHERE pid = pg_backend_pid()"
     )
     assert cursor.set_result(-1).fetchall() == [(True,)]
+
+
+def test_admission_uses_the_memory_limit_of_the_smallest_data_node(start_cluster):
+    cluster = start_cluster(2)
+    cluster.execute("ALTER SYSTEM SET mpp.memory_limit = '64MB'", cluster.data_nodes[1])
+    cluster.restart(cluster.data_nodes[1])
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE large AS SELECT generate_series(1, {LARGE_ROW_COUNT}) id")
+    set_estimated_row_counts(connection, {"large": 1e9})
+
+    def get_admitted_bytes():
+        with connection.transaction():
+            connection.execute(
+                "DECLARE rows CURSOR FOR SELECT id FROM large JOIN large other USING (id);"
+                " FETCH 1 FROM rows"
+            )
+            return cluster.execute("SELECT estimated_memory_bytes FROM mpp.queries")
+
+    # One query counts with at most half of the limit.
+    wait_until(lambda: get_admitted_bytes() == [(32 << 20,)])

@@ -32,6 +32,9 @@ struct NodeActivity {
   double queue_length = 0;
   // The part of mpp.memory_limit that operators hold now.
   double memory_fraction = 0;
+  // The node's mpp.executor_threads and mpp.memory_limit.
+  uint64_t thread_count = 0;
+  uint64_t memory_limit_bytes = 0;
 };
 
 struct ProbeNodeReply {

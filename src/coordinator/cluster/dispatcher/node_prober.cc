@@ -34,6 +34,22 @@ double adjust_overcommit(double overcommit, uint32_t waiting_scan_count, double 
                     kMaxOvercommit);
 }
 
+void publish_node_capacity(ReadRouting& routing, const std::vector<bool>& usable_nodes) {
+  uint64_t node_count = 0;
+  uint64_t thread_count = 0;
+  uint64_t min_memory_bytes = UINT64_MAX;
+  for (size_t index = 0; index < usable_nodes.size(); ++index) {
+    const ReadRouting::Node& node = routing.nodes[index];
+    if (!usable_nodes[index] || node.thread_count == 0) continue;
+    ++node_count;
+    thread_count += node.thread_count;
+    min_memory_bytes = std::min<uint64_t>(min_memory_bytes, node.memory_limit_bytes);
+  }
+  if (node_count == 0) return;
+  routing.node_thread_count = thread_count / node_count;
+  routing.node_memory_bytes = min_memory_bytes;
+}
+
 }  // namespace
 
 NodeProber::NodeProber(TcpMesh& mesh, SessionRouter& router)
@@ -54,6 +70,8 @@ void NodeProber::handle_reply(NodeIndex node_index, const ProbeNodeReply& reply)
   ReadRouting::Node& node = get_read_routing().nodes[node_index];
   node.waiting_scan_count = reply.activity.waiting_scan_count;
   node.memory_fraction = reply.activity.memory_fraction;
+  node.thread_count = reply.activity.thread_count;
+  node.memory_limit_bytes = reply.activity.memory_limit_bytes;
 }
 
 void NodeProber::schedule_tick() {
@@ -124,6 +142,7 @@ bool NodeProber::detect_failures(double now) {
 void NodeProber::balance_reads(const std::shared_ptr<const ShardMap>& map) {
   balancer_.rebalance(map, usable_nodes_, detector_.is_cluster_disk_bound());
   ReadRouting& routing = get_read_routing();
+  publish_node_capacity(routing, usable_nodes_);
   uint32_t max_waiting_count = 0;
   double max_memory_fraction = 0;
   for (size_t index = 0; index < inputs_.size(); ++index) {

@@ -117,7 +117,7 @@ size_t get_max_running_query_count() {
   if (max_running_query_count > 0) return max_running_query_count;
   // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
   const size_t count =
-      24 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64);
+      24 + 2 * get_read_routing().node_thread_count + std::min<size_t>(get_node_count(), 64);
   // Queries that wait for a disk use no processor, so more may run. Concurrent scans of the same
   // segment also share its read.
   return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
@@ -210,11 +210,12 @@ class GrantChooser {
 
   const TimestampTz now_;
   const size_t max_count_ = get_max_running_query_count();
-  const size_t max_bytes_ = get_memory_limit_bytes();
+  const size_t max_bytes_ = get_read_routing().node_memory_bytes;
   const size_t overcommitted_bytes_ =
       static_cast<size_t>(static_cast<double>(max_bytes_) * get_read_routing().memory_overcommit);
   const double max_short_cost_ =
-      kMaxShortRowCount * static_cast<double>(get_node_count() * get_executor_thread_count());
+      kMaxShortRowCount *
+      static_cast<double>(get_node_count() * get_read_routing().node_thread_count);
   absl::flat_hash_map<Oid, Usage> usage_by_role_;
   absl::flat_hash_map<GrantState, Usage> usage_by_state_;
   // The number of holders that are not yet long-running, and the memory of those among them that
@@ -296,7 +297,7 @@ void enter_queue(AdmissionRequest request) {
   bool is_first_queued = false;
   change_queue([&] {
     // Operators spill, so a large estimate need not keep all other queries waiting.
-    request.memory_bytes = std::min(request.memory_bytes, get_memory_limit_bytes() / 2);
+    request.memory_bytes = std::min(request.memory_bytes, get_read_routing().node_memory_bytes / 2);
     slot.request = request;
     slot.queued_at = now;
     slot.admitted_at = slot.used_time = 0;
@@ -405,7 +406,7 @@ bool admit_queued_queries() {
 
 void initialize_admission() {
   DefineCustomIntVariable("mpp.max_running_queries", "Queries that may use the data nodes at once.",
-                          "0 derives it from mpp.executor_threads and the node count.",
+                          "0 derives it from the data nodes' count and mpp.executor_threads.",
                           &max_running_query_count, 0, 0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr,
                           nullptr);
   DefineCustomIntVariable(

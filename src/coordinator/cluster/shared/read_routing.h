@@ -29,6 +29,8 @@ struct ReadRouting {
     // See NodeActivity.
     std::atomic<uint32_t> waiting_scan_count = 0;
     std::atomic<double> memory_fraction = 0;
+    std::atomic<uint64_t> thread_count = 0;
+    std::atomic<uint64_t> memory_limit_bytes = 0;
     std::atomic<double> round_trip_seconds = 0;
   };
 
@@ -40,7 +42,11 @@ struct ReadRouting {
   std::atomic<uint64_t> probe_round_count = 0;
   // The highest Node::waiting_scan_count among the nodes that reads use.
   std::atomic<uint32_t> max_waiting_scan_count = 0;
-  // The multiple of mpp.memory_limit that the estimates of running queries may add up to.
+  // The mean Node::thread_count and the lowest Node::memory_limit_bytes among the nodes that reads
+  // use. They have the coordinator's own settings until a node has answered a probe.
+  std::atomic<uint64_t> node_thread_count = 0;
+  std::atomic<uint64_t> node_memory_bytes = 0;
+  // The multiple of node_memory_bytes that the estimates of running queries may add up to.
   std::atomic<double> memory_overcommit = 1;
   std::array<Node, kMaxNodeCount> nodes;
   // By phase and shard id: the preferred node's index plus 1, or 0 for the leader.
