@@ -38,9 +38,7 @@ QUERY_TEMPLATES = [
 
 @pytest.fixture(scope="module", params=[1, 2])
 def cluster(request, start_module_cluster):
-    # A join table that is cached gets no bounds filter.
-    settings = {"mpp.executor_threads": 8, "mpp.enable_join_cache": "off"}
-    return start_module_cluster(request.param, settings)
+    return start_module_cluster(request.param, {"mpp.executor_threads": 8})
 
 
 def draw_query(generator):
@@ -69,6 +67,8 @@ def test_large_joins_equal_postgresql_alone_and_concurrently(oracle, connect, co
     # With these estimates, orders is the probe side.
     set_estimated_row_counts(oracle.mpp, {"orders": 1e9, "refunds": 3e5})
     query = "SELECT sum(r.amount) FROM orders o JOIN refunds r ON order_id = id WHERE o.day < 9"
+    # This shows the nodes that they cannot cache the join table.
+    oracle.assert_same_result(query)
     scans = find_nodes(explain(oracle.mpp, query, ", ANALYZE"), "Scan")
     assert scans[1]["Relation Name"] == "refunds"
     assert scans[1]["Actual Rows"] < 50_000

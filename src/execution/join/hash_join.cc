@@ -153,6 +153,8 @@ class HashJoin final : public PhysicalOperator {
       slice.get_counters(node.children[1]).row_count += table_->get_row_count();
       return;
     }
+    if (cache_key_ && !environment.join_table_cache->may_accept_table(*cache_key_))
+      cache_key_.reset();
     // A table that will be cached must have all its rows.
     if (!cache_key_) bounds_filter_ = LocalBoundsFilter::create(slice, node);
     if (!bounds_filter_) open_build_input();

@@ -199,6 +199,7 @@ std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filte
 std::pair<std::shared_ptr<const JoinTable>, uint64_t> JoinTableCache::find_any_table(
     std::string_view definition) {
   Entry entry = find_entry(definition);
+  if (!entry.table) return {};
   return {std::move(entry.table), entry.key.content_id};
 }
 
@@ -207,9 +208,16 @@ std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
   return entry.key.content_id == key.content_id ? std::move(entry.table) : nullptr;
 }
 
+bool JoinTableCache::may_accept_table(const Key& key) {
+  const Entry entry = find_entry(key.definition);
+  return limit_bytes_ > 0 && (entry.table || entry.key.content_id != key.content_id);
+}
+
 void JoinTableCache::add_table(Key key, std::shared_ptr<const JoinTable> table) {
-  if (!table->get_index(JoinTable::kKeys).is_unique()) return;
   const size_t byte_count = table->get_byte_count();
+  if (!table->get_index(JoinTable::kKeys).is_unique() || byte_count > limit_bytes_ / 4) {
+    return add_entry({std::move(key)});
+  }
   add_entry({std::move(key), std::move(table), nullptr, byte_count});
 }
 

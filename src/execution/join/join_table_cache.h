@@ -46,6 +46,9 @@ class JoinTableCache {
 
   // Returns null if there is no table for the key.
   std::shared_ptr<const JoinTable> find_table(const Key& key);
+  // Returns false if the cache is off, or has refused the table with this key. An
+  // entry without a table records that.
+  bool may_accept_table(const Key& key);
   // Returns the table and the content id that it was added with, or null and 0.
   std::pair<std::shared_ptr<const JoinTable>, uint64_t> find_any_table(std::string_view definition);
   // Replaces the table of any older content. Ignores a table that is large or has duplicate keys.
