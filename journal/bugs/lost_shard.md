@@ -31,3 +31,7 @@ A split of the last replica would have left the removed replica without a shard 
 
 **Wrong guess.** The job first sent its request in the building round and again in the last round. The second
 request named an id that the first had replaced, so no recovery ever ended.
+
+**Found by the independent test.** A stale replica always beat an old disk, and of two old disks the first node's
+won, so a newer copy could be overwritten. The operator now chooses with `--from` unless the map orders the copies.
+The output also did not say that a missed rewrite loses a table's older rows.

@@ -144,6 +144,20 @@ def test_accepted_loss_names_its_start_and_fences_the_lost_disk(cluster):
     assert_all_replicas_have(cluster, [(row_count, total)])
 
 
+def test_operator_chooses_among_copies_of_unknown_age(cluster):
+    first, second, _ = cluster.data_nodes
+    stop_and_remove(cluster, first)
+    cluster.execute("UPDATE facts SET amount = 3")
+    recent_disk = second.copy_disk()
+    cluster.execute(LATE_INSERT)
+    second.restore_disk(recent_disk)
+    assert run_command(cluster, "start").returncode == 1
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.lost_shards WHERE node = 'data0'"))
+    assert "--from NODE" in run_command(cluster, "recover-shard", "--accept-data-loss").stderr
+    accept_data_loss(cluster, "--from", second.name)
+    assert cluster.fetch_value("SELECT sum(amount) FROM facts") == 3 * ROW_COUNT
+
+
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_shard_without_a_copy_becomes_empty(start_cluster, node_count):
     cluster = create_facts(start_cluster(node_count))

@@ -39,6 +39,8 @@ struct Options {
   // Lets a coordinator or a standby go on alone without a majority of the data nodes.
   bool is_forced = false;
   bool accepts_data_loss = false;
+  // The nodes that `recover-shard` prefers among copies of unknown age; the newest first.
+  std::vector<std::string> source_node_names;
   bool is_immediate = false;
   bool is_json = false;
 

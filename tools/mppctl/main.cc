@@ -100,6 +100,10 @@ void add_commands(CLI::App& application, Options& options) {
       ->add_flag("--force", options.is_forced,
                  "Empty a shard even if a node that is down may have its only copy")
       ->needs("--accept-data-loss");
+  recover
+      ->add_option("--from", options.source_node_names,
+                   "Among copies of unknown age, use this node's")
+      ->allow_extra_args(false);
   recover->remove_option(recover->get_option("--node"));
   CLI::App* promote =
       add_cluster_command(application, "promote", "Make this machine's standby the coordinator",

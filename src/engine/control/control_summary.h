@@ -68,6 +68,8 @@ struct LostShard {
   int64_t stale_since = 0;
   // The nodes that may have another copy, but do not answer.
   std::vector<NodeIndex> down_nodes;
+  // The connected nodes whose copies are not known to be older than `source`.
+  std::vector<NodeIndex> alternative_nodes;
 
   bool operator==(const LostShard&) const = default;
 };

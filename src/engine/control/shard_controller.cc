@@ -164,9 +164,11 @@ bool ShardController::try_mark_stale(ShardId shard_id, ReplicaLocation replica, 
 
 void ShardController::accept_data_loss(const LostShard& plan) {
   const Shard* shard = editor_.get_next().map.find_shard(plan.shard_id);
-  if (shard != nullptr && plan.state == RecoveryState::kNeedsAcceptance &&
-      plan_recovery(editor_.get_next(), *shard) == plan)
-    recovery_.accept_data_loss(plan);
+  if (shard == nullptr || plan.state != RecoveryState::kNeedsAcceptance) return;
+  std::optional<LostShard> current_plan = plan_recovery(editor_.get_next(), *shard);
+  if (current_plan && contains_node(current_plan->alternative_nodes, plan.node_index))
+    current_plan->node_index = plan.node_index;
+  if (current_plan == plan) recovery_.accept_data_loss(plan);
 }
 
 std::optional<LostShard> ShardController::plan_recovery(const ClusterLayout& layout,

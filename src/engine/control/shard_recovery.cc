@@ -43,7 +43,7 @@ RecoveryState ShardRecovery::find_state(const Shard& shard, RecoverySource sourc
 LostShard ShardRecovery::plan_recovery(const Shard& shard,
                                        std::span<const NodeIndex> targets) const {
   LostShard plan{.shard_id = shard.id};
-  std::optional<std::tuple<bool, RecoverySource, int64_t, bool, bool>> best_rank;
+  std::optional<std::tuple<bool, bool, RecoverySource, int64_t, bool, bool>> best_rank;
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     const RemovedReplica* removed = shard.find_removed_replica(index);
     const bool is_listed = shard.find_replica(index) != nullptr;
@@ -57,7 +57,10 @@ LostShard ShardRecovery::plan_recovery(const Shard& shard,
     const bool is_accepted = shard.is_fenced() && is_listed;
     const int64_t stale_since =
         source == RecoverySource::kStaleReplica && removed != nullptr ? removed->stale_since : 0;
-    const std::tuple rank(is_accepted, *source, stale_since,
+    const bool has_copy = source != RecoverySource::kNone;
+    if (has_copy) plan.alternative_nodes.push_back(index);
+    // Only its activation shows that an accepted old disk lacks the shard. Another copy then wins.
+    const std::tuple rank(has_copy, is_accepted, *source, stale_since,
                           status == nullptr || !status->is_damaged, is_target);
     if (best_rank && rank <= *best_rank) continue;
     best_rank = rank;
@@ -66,6 +69,12 @@ LostShard ShardRecovery::plan_recovery(const Shard& shard,
     plan.stale_since = stale_since;
     plan.state = is_accepted ? RecoveryState::kRecovering : find_state(shard, *source);
   }
+  std::erase_if(plan.alternative_nodes, [&](NodeIndex index) {
+    const RemovedReplica* removed = shard.find_removed_replica(index);
+    return index == plan.node_index || plan.source == RecoverySource::kCurrentReplica ||
+           (removed != nullptr && !removed->is_current() &&
+            removed->stale_since <= plan.stale_since);
+  });
   if (!best_rank) plan.state = std::min(find_state(shard, plan.source), RecoveryState::kWaiting);
   return plan;
 }

@@ -84,29 +84,33 @@ void write_balance(RowWriter write_row) {
              BoolGetDatum(summary.is_upgrade_pending)});
 }
 
+Field make_node_list(std::span<const NodeIndex> node_indexes) {
+  std::vector<std::string> names;
+  for (const NodeIndex index : node_indexes) names.push_back(get_data_nodes()[index].name);
+  return make_text(absl::StrJoin(names, ", "));
+}
+
 void write_lost_shards(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"needs quorum", "waiting", "needs acceptance",
                                          "recovering"};
   const ControlSummary summary = get_control_state().summary.read_value();
   for (const LostShard& lost : summary.lost_shards) {
-    std::vector<std::string> down_names;
-    for (const NodeIndex index : lost.down_nodes)
-      down_names.push_back(get_data_nodes()[index].name);
     write_row({make_integer(get_shard_number(lost.shard_id)),
                make_text(kStateNames[static_cast<int>(lost.state)]),
                make_node_name(lost.node_index), make_text(get_source_name(lost.source)),
-               make_timestamp(lost.stale_since), make_text(absl::StrJoin(down_names, ", "))});
+               make_timestamp(lost.stale_since), make_node_list(lost.down_nodes),
+               make_node_list(lost.alternative_nodes)});
   }
 }
 
 void accept_data_loss(int32_t shard_number, std::string_view node_name, std::string_view source) {
   ControlState& state = get_control_state();
-  const ControlSummary summary = state.summary.read_value();
-  for (const LostShard& lost : summary.lost_shards) {
-    if (get_shard_number(lost.shard_id) != shard_number ||
-        get_data_nodes()[lost.node_index].name != node_name ||
-        get_source_name(lost.source) != source)
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  ControlSummary summary = state.summary.read_value();
+  for (LostShard& lost : summary.lost_shards) {
+    if (get_shard_number(lost.shard_id) != shard_number || get_source_name(lost.source) != source)
       continue;
+    lost.node_index = std::ranges::find(nodes, node_name, &ClusterNode::name) - nodes.begin();
     state.accepted_loss.write_value(lost);
     state.is_data_loss_accepted = true;
     notify_shard_controller();
