@@ -4,6 +4,7 @@
 #include <array>
 #include <numeric>
 
+#include "common/parallel_runner.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/encoded_column.h"
 #include "storage/segment_lookup.h"
@@ -16,6 +17,8 @@ constexpr uint8_t kFormatVersion = 1;
 // The header's checksum covers all of a segment of up to this many rows.
 constexpr uint32_t kMaxSmallRowCount = 1024;
 constexpr uint32_t kMaxColumnCount = 1 << 15;
+// The header without its column entries is smaller than two of them.
+constexpr size_t kMaxColumnEntryBytes = 16;
 
 // Enough for the header of a segment with several hundred columns.
 constexpr uint64_t kHeaderReadBytes = 4096;
@@ -264,32 +267,42 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, const B
                            std::span<const ColumnNumber> lookup_columns) {
   return encode_segment(
       column_numbers, rows.row_count, [&](size_t index) { return rows.columns[index]; },
-      lookup_columns);
+      lookup_columns, ParallelRunner::get_serial_runner());
 }
 
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,
                            absl::FunctionRef<Vector(size_t index)> get_column,
-                           std::span<const ColumnNumber> lookup_columns) {
+                           std::span<const ColumnNumber> lookup_columns, ParallelRunner& runner) {
   const bool is_small = row_count <= kMaxSmallRowCount;
+  std::vector<std::string> encodings(column_numbers.size());
+  std::vector<TypeId> type_ids(column_numbers.size());
+  runner.run_loop(column_numbers.size(), [&](size_t index) {
+    const bool is_lookup_column = std::ranges::count(lookup_columns, column_numbers[index]) > 0;
+    const Vector column = get_column(index);
+    type_ids[index] = column.type_id;
+    std::string bytes;
+    // Growing by doubling would copy and fault in the bytes again. Unused pages are never touched.
+    bytes.reserve(size_t{row_count} * 4);
+    encode_column(column, {!is_small, is_lookup_column}, bytes);
+    encodings[index] = std::move(bytes);
+  });
+  size_t max_byte_count = (encodings.size() + 2) * kMaxColumnEntryBytes;
+  for (const std::string& bytes : encodings) max_byte_count += bytes.size();
   std::string entries;
   std::string data;
-  // Growing by doubling would copy and fault in the bytes again. Unused pages are never touched.
-  data.reserve(size_t{row_count} * column_numbers.size() * 4);
+  data.reserve(max_byte_count);
   std::vector<std::pair<size_t, size_t>> extents;
   for (size_t index = 0; index < column_numbers.size(); ++index) {
     const size_t offset = data.size();
-    const bool is_lookup_column = std::ranges::count(lookup_columns, column_numbers[index]) > 0;
-    const Vector column = get_column(index);
-    encode_column(column, {!is_small, is_lookup_column}, data);
-    const std::string_view bytes = std::string_view(data).substr(offset);
+    const std::string bytes = std::move(encodings[index]);
     const auto duplicate = std::ranges::find_if(extents, [&](const auto& extent) {
       return std::string_view(data).substr(extent.first, extent.second) == bytes;
     });
     write_signed_varint(column_numbers[index], entries);
-    write_varint(static_cast<uint8_t>(column.type_id), entries);
+    write_varint(static_cast<uint8_t>(type_ids[index]), entries);
     write_signed_varint(duplicate != extents.end() ? duplicate - extents.end() : std::ssize(bytes),
                         entries);
-    if (duplicate != extents.end()) data.resize(offset);
+    if (duplicate == extents.end()) data += bytes;
     extents.emplace_back(offset, data.size() - offset);
   }
   std::string table;

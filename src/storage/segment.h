@@ -18,6 +18,7 @@ namespace mpp {
 
 class EncodedColumn;
 class Error;
+class ParallelRunner;
 
 inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
 
@@ -27,10 +28,11 @@ inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
 // Precondition: 0 < rows.row_count <= kMaxSegmentRowCount.
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
                            std::span<const ColumnNumber> lookup_columns);
-// As above, with only one column in memory at a time.
+// As above, with one column in memory for each thread of `runner`. Those threads call `get_column`
+// concurrently, once for each index. The bytes do not depend on `runner`.
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,
                            absl::FunctionRef<Vector(size_t index)> get_column,
-                           std::span<const ColumnNumber> lookup_columns);
+                           std::span<const ColumnNumber> lookup_columns, ParallelRunner& runner);
 
 // Called with each error that shows a segment's file to be damaged, missing or unreadable.
 using DamageHandler = std::function<void(const Error&)>;

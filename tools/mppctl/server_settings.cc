@@ -21,8 +21,12 @@ constexpr uint64_t kResidentMemoryPercent = 75;
 constexpr uint64_t kOtherProcessMegabytes = 48;
 constexpr uint64_t kOperatorMemoryPercent = 35;
 constexpr uint64_t kExchangeMemoryPercent = 5;
-// A load holds up to three times the write buffer.
+// Loads hold up to three times the write buffer, and merges hold it once more.
 constexpr uint64_t kWriteBufferPercent = 6;
+// These two also limit the buffers, but not below kMinBufferLimitMegabytes.
+constexpr uint64_t kWriteBufferMegabytesPerThread = 128;
+constexpr uint64_t kExchangeMegabytesPerThread = 32;
+constexpr uint64_t kMinBufferLimitMegabytes = 256;
 // Under many sessions, about 150 MB of a data node are in no budget.
 constexpr uint64_t kMinShareMegabytes = 512;
 
@@ -81,12 +85,16 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
     settings["mpp.resident_memory_target"] = format_megabytes(
         (share - std::min(share, kOtherProcessMegabytes)) * kResidentMemoryPercent / 100);
   }
+  const uint64_t thread_count = std::max<size_t>(get_core_count() / data_node_count, 1);
+  const auto format_buffer_size = [&](uint64_t percent, uint64_t megabytes_per_thread) {
+    const uint64_t limit = std::max(kMinBufferLimitMegabytes, thread_count * megabytes_per_thread);
+    return format_megabytes(std::clamp<uint64_t>(share * percent / 100, 8, limit));
+  };
   settings["mpp.exchange_memory"] =
-      format_megabytes(std::clamp<uint64_t>(share * kExchangeMemoryPercent / 100, 8, 256));
+      format_buffer_size(kExchangeMemoryPercent, kExchangeMegabytesPerThread);
   settings["mpp.write_buffer"] =
-      format_megabytes(std::clamp<uint64_t>(share * kWriteBufferPercent / 100, 8, 256));
-  settings["mpp.executor_threads"] =
-      std::to_string(std::max<size_t>(get_core_count() / data_node_count, 1));
+      format_buffer_size(kWriteBufferPercent, kWriteBufferMegabytesPerThread);
+  settings["mpp.executor_threads"] = std::to_string(thread_count);
   // A data node's buffers hold only the catalog and the record table.
   settings["shared_buffers"] =
       format_megabytes(node.is_coordinator() ? std::clamp<uint64_t>(megabytes / 32, 64, 512) : 32);

@@ -25,8 +25,8 @@ struct EngineOptions {
   std::filesystem::path key_file_directory;
   // A statement that writes at least this many rows to the node writes a segment file.
   uint32_t segment_file_min_rows = 16384;
-  // The decoded rows that one bulk load buffers per segment. All loads together hold about three
-  // times as much.
+  // The decoded rows that all large merges hold. All loads together hold about three times as much.
+  // See also get_max_segment_bytes().
   uint64_t write_buffer_bytes = uint64_t{128} << 20;
   // Inserts fail with kDiskFull when they would leave less than this free.
   uint64_t reserved_disk_bytes = uint64_t{256} << 20;

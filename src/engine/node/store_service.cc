@@ -33,6 +33,9 @@ SynchronizeNodeReply report_undecided(const Participant& participant) {
 }
 
 constexpr uint64_t kMinRecordBudgetBytes = uint64_t{16} << 20;
+// Each transfer holds a segment in memory, and its pending chunks delay the votes on its
+// connection.
+constexpr size_t kMaxTransferThreadCount = 4;
 
 // Returns `versions`, unless the records of `store` are too new for them.
 ClusterVersionRange check_versions(ClusterVersionRange versions, NodeStore& store) {
@@ -55,8 +58,10 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
               .reserved_disk_bytes = options.reserved_disk_bytes,
               .release_file = std::bind_front(&GroupCommit::release_file, &group_commit_),
               .scrub = options.scrub}),
+      column_runner_("mpp-column", options.queries.thread_count, options.queries.thread_count),
       builder_(files_, options.segment_file_min_rows,
-               std::max(options.write_buffer_bytes, kMinRecordBudgetBytes)),
+               std::max(get_max_segment_bytes(options.write_buffer_bytes), kMinRecordBudgetBytes),
+               column_runner_),
       store_(options.mesh.node_index, generate_incarnation(), durable_store, files_),
       versions_(check_versions(options.mesh.versions, store_)),
       captures_(store_, 2 * options.mesh.peer_timeout,
@@ -71,7 +76,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                          options.queries.spill_directory},
       // One encodes while another waits for its file to be flushed.
       build_threads_("mpp-build", 2 * options.queries.thread_count),
-      compactor_(store_, builder_, options.write_buffer_bytes,
+      compactor_(store_, builder_, options.write_buffer_bytes, options.queries.thread_count,
                  std::bind_front(&MergeFollower::may_run_large_merges, &merge_follower_)),
       directory_builder_(store_, files_, options.key_file_directory),
       transactions_(write_environment_, options.queries.thread_count),
@@ -79,6 +84,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
       exporter_(options.segment_directory),
       peers_(transport, generate_incarnation() / 2 + 1,
              kPeerReplyTimeoutFactor * options.mesh.peer_timeout),
+      transfer_runner_("mpp-transfer", options.queries.thread_count, kMaxTransferThreadCount),
       replication_environment_{options.mesh.node_index,
                                store_,
                                files_,
@@ -86,6 +92,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                                exporter_,
                                peers_,
                                replies_,
+                               transfer_runner_,
                                options.mesh.peer_timeout,
                                std::bind_front(&StoreService::request_outcomes, this)},
       votes_(replication_environment_, transactions_, options.queries.thread_count),

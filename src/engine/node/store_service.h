@@ -63,6 +63,7 @@ class StoreService {
   GroupCommit group_commit_;
   ReplySender replies_;
   SegmentFiles files_;
+  ParallelRunner column_runner_;
   SegmentBuilder builder_;
   NodeStore store_;
   const ClusterVersionRange versions_;
@@ -75,6 +76,7 @@ class StoreService {
   RowService rows_;
   SegmentExporter exporter_;
   PeerClient peers_;
+  ParallelRunner transfer_runner_;
   ReplicationEnvironment replication_environment_;
   VoteService votes_;
   ReplicaService replicas_;

@@ -78,6 +78,7 @@ void MergeFollower::start_poll() {
     });
     const std::vector<ReplicaRecord> records = environment_.store.list_replicas();
     lock.unlock();
+    std::vector<std::tuple<ShardReplica, ReplicaLocation, SegmentListCursor*>> polls;
     for (const auto& [replica, is_complete] : records) {
       const Shard* shard = map->find_shard(replica.shard_id);
       if (!is_complete || shard == nullptr || shard->replicas.empty() ||
@@ -85,24 +86,28 @@ void MergeFollower::start_poll() {
                              ReplicaLocation{environment_.node_index, replica.replica_id}) == 0) {
         continue;
       }
+      polls.emplace_back(replica, shard->replicas.front(), &cursors_[replica]);
+    }
+    environment_.transfer_runner.run_loop(polls.size(), [&](size_t index) {
+      const auto& [replica, leader, cursor] = polls[index];
       try {
-        poll_leader(replica, shard->replicas.front());
+        poll_leader(replica, leader, *cursor);
       } catch (...) {
         const ErrorInfo error = describe_current_exception();
-        if (error.sqlstate == sqlstate::kConnectionFailure || is_replica_refusal(error)) continue;
+        if (error.sqlstate == sqlstate::kConnectionFailure || is_replica_refusal(error)) return;
         write_log(fmt::format("adopting the merges of shard {} failed: {}", replica.shard_id,
                               error.message));
       }
-    }
+    });
     next_poll_time_ = Clock::now() + kPollInterval;
   });
 }
 
-void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader) {
+void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader,
+                                SegmentListCursor& cursor) {
   PeerClient& peers = environment_.peers;
   auto reply = peers.await_reply<ListLargeSegmentsReply>(peers.send_request(
-      leader.node_index,
-      ListLargeSegments{{replica.shard_id, leader.replica_id}, cursors_[replica]}));
+      leader.node_index, ListLargeSegments{{replica.shard_id, leader.replica_id}, cursor}));
   if (!reply.segments.empty()) {
     NodeStore::Lock lock = environment_.store.acquire_lock();
     const auto local_segments = environment_.store.list_segments(replica);
@@ -123,17 +128,17 @@ void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader) {
     references.resize(std::min(references.size(), kMaxBatchSegmentCount));
     is_complete &= adopt_segments({replica, storage_id}, leader.node_index, references);
   }
-  if (is_complete) cursors_[replica] = reply.cursor;
+  if (is_complete) cursor = reply.cursor;
 }
 
 bool MergeFollower::adopt_segments(TableId table_id, NodeIndex leader_node,
                                    std::span<const SegmentReference> references) {
-  std::vector<std::shared_ptr<const StoredSegment>> segments;
-  for (const SegmentReference& reference : references) {
-    // If a later merge has replaced the segment, the next poll finds that merge's output.
-    if (auto stored = environment_.fetch_segment(leader_node, reference))
-      segments.push_back(std::move(stored));
-  }
+  std::vector<std::shared_ptr<const StoredSegment>> segments(references.size());
+  environment_.transfer_runner.run_loop(references.size(), [&](size_t index) {
+    segments[index] = environment_.fetch_segment(leader_node, references[index]);
+  });
+  // If a later merge has replaced a segment, the next poll finds that merge's output.
+  std::erase(segments, nullptr);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (try_adopt_segments(environment_.store, environment_.builder, table_id, segments))
       return true;

@@ -25,7 +25,7 @@ class MergeFollower {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void poll_leader(ShardReplica replica, ReplicaLocation leader);
+  void poll_leader(ShardReplica replica, ReplicaLocation leader, SegmentListCursor& cursor);
   // Returns false if the segments must be tried again.
   bool adopt_segments(TableId table_id, NodeIndex leader_node,
                       std::span<const SegmentReference> references);
@@ -33,7 +33,7 @@ class MergeFollower {
   ReplicationEnvironment& environment_;
   // Clock::time_point::max() during a poll.
   std::atomic<Clock::time_point> next_poll_time_;
-  // By local replica. Only `thread_` uses this.
+  // By local replica. Only `thread_` inserts and erases entries.
   std::map<ShardReplica, SegmentListCursor> cursors_;
   WorkerPool thread_{"mpp-adopt", 1};
 };

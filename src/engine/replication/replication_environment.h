@@ -45,6 +45,8 @@ struct ReplicationEnvironment {
   SegmentExporter& exporter;
   PeerClient& peers;
   ReplySender& replies;
+  // Runs the background work that fetches segments.
+  ParallelRunner& transfer_runner;
   std::chrono::milliseconds peer_timeout;
   // Sends RequestOutcomes.
   std::function<void(std::vector<Gxid>)> request_outcomes;

@@ -7,6 +7,7 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "common/thread.h"
+#include "engine/store/write_environment.h"
 
 namespace mpp {
 namespace {
@@ -44,12 +45,13 @@ class Compactor::MergeTimer {
   Clock::duration start_processor_time_ = get_processor_time();
 };
 
-Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes,
-                     std::function<bool(ShardId)> may_run_large_merges)
+Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t write_buffer_bytes,
+                     size_t core_count, std::function<bool(ShardId)> may_run_large_merges)
     : store_(store),
       builder_(builder),
-      max_merge_bytes_(max_merge_bytes),
-      may_run_large_merges_(std::move(may_run_large_merges)) {}
+      max_merge_bytes_(get_max_segment_bytes(write_buffer_bytes)),
+      may_run_large_merges_(std::move(may_run_large_merges)),
+      large_merge_runner_("mpp-compact", core_count, write_buffer_bytes / max_merge_bytes_) {}
 
 void Compactor::note_change() {
   last_request_time_ = Clock::now();
@@ -75,10 +77,7 @@ void Compactor::start_maintenance() {
     merge_tables(list_tables(), {MergeSize::kSmall, kPeriodicMinInputCount, max_merge_bytes_});
     if (is_large_merge_queued_.exchange(true)) return;
     large_merge_thread_.submit([this] {
-      if (const MergeTimer timer; Clock::now() >= next_large_merge_time_) {
-        merge_tables(list_tables(), {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
-        next_large_merge_time_ = timer.compute_resume_time(last_request_time_);
-      }
+      merge_tables(list_tables(), {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
       is_large_merge_queued_ = false;
     });
   });
@@ -93,8 +92,9 @@ void Compactor::vacuum_storage(const TableSchema& schema,
         const absl::Cleanup finish_vacuum = [this] { --vacuum_count_; };
         try {
           clean_up();
-          for (const TableId table_id : list_tables({&storage_id, 1}))
-            vacuum_table(table_id, policy);
+          const std::vector<TableId> table_ids = list_tables({&storage_id, 1});
+          large_merge_runner_.run_loop(
+              table_ids.size(), [&](size_t index) { vacuum_table(table_ids[index], policy); });
         } catch (...) {
           return done(describe_current_exception());
         }
@@ -132,19 +132,26 @@ void Compactor::clean_up() {
   hit_fault_point("cleanup_after_removal");
 }
 
-void Compactor::pause_merge(MergeTimer& timer) const {
-  const Clock::time_point resume_time = timer.compute_resume_time(last_request_time_);
-  while (!is_stopped_ && vacuum_count_ == 0 && Clock::now() < resume_time) {
+void Compactor::await_large_merge_time() const {
+  while (!is_stopped_ && vacuum_count_ == 0 && Clock::now() < next_large_merge_time_.load()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
+}
+
+void Compactor::pace_large_merge(absl::FunctionRef<void()> build_part) {
+  await_large_merge_time();
   if (is_stopped_) throw Error(sqlstate::kQueryCanceled, "the engine is shutting down");
-  timer = {};
+  const MergeTimer timer;
+  build_part();
+  if (vacuum_count_ == 0) next_large_merge_time_ = timer.compute_resume_time(last_request_time_);
 }
 
 bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
-  if (policy.size == MergeSize::kLarge && !policy.forced_design &&
-      !may_run_large_merges_(table_id.replica.shard_id))
-    return false;
+  if (policy.size == MergeSize::kLarge && !policy.forced_design) {
+    // The inputs should not be reserved during the pause.
+    await_large_merge_time();
+    if (!may_run_large_merges_(table_id.replica.shard_id)) return false;
+  }
   NodeStore::Lock lock = store_.acquire_lock();
   Table* table = store_.find_table(table_id);
   if (table == nullptr || is_stopped_) return false;
@@ -154,8 +161,10 @@ bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
   std::vector<MergedSegment> merged;
   try {
     hit_fault_point("compaction_before_merge");
-    MergeTimer timer;
-    merged = execute_merge(*plan, builder_, [&] { pause_merge(timer); });
+    merged = policy.size == MergeSize::kSmall
+                 ? execute_merge(*plan, builder_)
+                 : execute_merge(*plan, builder_, large_merge_runner_,
+                                 std::bind_front(&Compactor::pace_large_merge, this));
     hit_fault_point("compaction_before_install");
   } catch (...) {
     lock.lock();
@@ -171,16 +180,22 @@ bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
 }
 
 void Compactor::merge_tables(std::vector<TableId> table_ids, const MergePolicy& policy) {
-  // Bounds the time until cleanup, or the pause of large merges, gets its turn.
+  // Bounds the time until the thread runs a queued cleanup or VACUUM.
   constexpr auto kMaxDuration = std::chrono::milliseconds(500);
   const auto deadline = Clock::now() + kMaxDuration;
+  ParallelRunner& runner =
+      policy.size == MergeSize::kLarge ? large_merge_runner_ : ParallelRunner::get_serial_runner();
   do {
-    std::erase_if(table_ids, [&](TableId table_id) {
+    const std::vector<TableId> candidate_ids = std::exchange(table_ids, {});
+    Mutex mutex;
+    runner.run_loop(candidate_ids.size(), [&](size_t index) {
+      const TableId table_id = candidate_ids[index];
       try {
-        return !merge_once(table_id, policy);
+        if (!merge_once(table_id, policy)) return;
+        const MutexLock lock(mutex);
+        table_ids.push_back(table_id);
       } catch (...) {
         if (!is_stopped_) log_failure(fmt::format("compaction of storage {}", table_id.storage_id));
-        return true;
       }
     });
   } while (!table_ids.empty() && Clock::now() < deadline);

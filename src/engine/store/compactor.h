@@ -14,8 +14,9 @@ namespace mpp {
 class Compactor {
  public:
   // Large merges run only in the shards for which `may_run_large_merges` holds, except in VACUUM.
-  Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes,
-            std::function<bool(ShardId)> may_run_large_merges);
+  // They hold at most `write_buffer_bytes` of decoded rows together.
+  Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t write_buffer_bytes,
+            size_t core_count, std::function<bool(ShardId)> may_run_large_merges);
 
   // Call after each write or commit; every few calls start the merges of small segments.
   void note_change();
@@ -40,8 +41,10 @@ class Compactor {
   std::vector<TableId> list_tables(std::span<const StorageId> storage_ids = {});
   void vacuum_table(TableId table_id, const MergePolicy& policy);
   void clean_up();
-  // Called between the outputs of one merge. Throws if the compactor is stopped.
-  void pause_merge(MergeTimer& timer) const;
+  // Waits until next_large_merge_time_, unless a VACUUM is pending or the compactor is stopped.
+  void await_large_merge_time() const;
+  // See PaceMergePart. Throws if the compactor is stopped.
+  void pace_large_merge(absl::FunctionRef<void()> build_part);
 
   NodeStore& store_;
   const SegmentBuilder& builder_;
@@ -54,8 +57,9 @@ class Compactor {
   std::atomic<bool> is_large_merge_queued_ = false;
   std::atomic<size_t> vacuum_count_ = 0;
   std::atomic<bool> is_stopped_ = false;
-  // Used by the thread of large merges only.
-  Clock::time_point next_large_merge_time_;
+  std::atomic<Clock::time_point> next_large_merge_time_;
+  // Runs the large merges of several tables, and the parts of each.
+  ParallelRunner large_merge_runner_;
   WorkerPool small_merge_thread_{"mpp-merge", 1};
   WorkerPool large_merge_thread_{"mpp-compact", 1};
 };

@@ -9,7 +9,7 @@ namespace {
 
 // Fewer rows are built in less time than a handoff to another thread takes on a busy node.
 constexpr uint32_t kMinBackgroundRowCount = 2048;
-// The fractions of mpp.write_buffer that make a segment: at least, and from a spill file.
+// The fractions of get_max_segment_bytes() that make a segment: at least, and from a spill file.
 constexpr uint64_t kMinSegmentDivisor = 64;
 constexpr uint64_t kSpilledSegmentDivisor = 4;
 
@@ -88,7 +88,7 @@ uint64_t LoadBuffer::compute_share_bytes() const {
 }
 
 bool LoadBuffer::is_full() const {
-  const uint64_t max_bytes = environment_.write_buffer_bytes;
+  const uint64_t max_bytes = get_max_segment_bytes(environment_.write_buffer_bytes);
   if (spill_file_)
     return spilled_byte_count_ + rows_.get_byte_count() >= max_bytes / kSpilledSegmentDivisor;
   return rows_.get_byte_count() >=
@@ -114,7 +114,7 @@ CompactRows LoadBuffer::take_all_rows() {
 void LoadBuffer::release_memory() {
   if (error_ || conflicting_insertion_ || rows_.get_row_count() == 0) return;
   const uint64_t share_bytes = compute_share_bytes();
-  if (share_bytes >= environment_.write_buffer_bytes / kMinSegmentDivisor) {
+  if (share_bytes >= get_max_segment_bytes(environment_.write_buffer_bytes) / kMinSegmentDivisor) {
     if (rows_.get_byte_count() >= share_bytes) start_build();
     return;
   }

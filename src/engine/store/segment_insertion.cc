@@ -69,7 +69,7 @@ void SegmentInsertion::build_segments(NumberedRows rows, Numbering numbering) {
     const Vector* keys = rows.find_column(key_column);
     if (keys != nullptr && is_integer(keys->type_id)) order_by.push_back(key_column);
   }
-  sort_rows(rows, order_by);
+  sort_rows(rows, order_by, environment_.builder.get_column_runner(row_count));
   if (numbering == Numbering::kStoredOrder) assign_row_ids(rows, first_row_id_);
 
   if (row_count <= kMaxSegmentRowCount) {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 
@@ -9,6 +10,12 @@
 #include "storage/table/node_store.h"
 
 namespace mpp {
+
+// Returns the limit of the decoded rows in one segment. A larger write buffer serves concurrent
+// builds instead of larger ones.
+inline uint64_t get_max_segment_bytes(uint64_t write_buffer_bytes) {
+  return std::min(write_buffer_bytes, uint64_t{256} << 20);
+}
 
 // What the writing transactions of a node share.
 struct WriteEnvironment {

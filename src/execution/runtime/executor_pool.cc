@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/parallel_runner.h"
 #include "common/thread.h"
 #include "network/connection.h"
 
@@ -87,6 +88,7 @@ void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
     } else if (is_idle) {
       queue_changed_.wait(lock);
     } else {
+      const QueryThreadScope query_thread;
       run_next_job(*worker, lock);
     }
   }

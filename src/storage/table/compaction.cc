@@ -111,25 +111,28 @@ std::vector<InputPositions> partition_rows(const MergePlan& plan, const InputPos
 // Merges as many rows as one segment can hold.
 class Merge {
  public:
-  Merge(const MergePlan& plan, InputPositions positions)
-      : plan_(plan), kept_positions_(std::move(positions)) {
+  Merge(const MergePlan& plan, const SegmentBuilder& builder, InputPositions positions)
+      : plan_(plan), builder_(builder), kept_positions_(std::move(positions)) {
     for (const std::vector<uint32_t>& each : kept_positions_) rows_.batch.row_count += each.size();
-    for (const ColumnSchema& column : plan.inputs.front().stored->segment->get_columns()) {
-      rows_.add_column(column.column_number, read_kept_rows(column));
-    }
+    const std::vector<ColumnSchema> columns = plan.inputs.front().stored->segment->get_columns();
+    for (const ColumnSchema& column : columns) rows_.add_column(column.column_number, {});
+    get_column_runner().run_loop(columns.size(), [&](size_t index) {
+      rows_.batch.columns[index] = read_kept_rows(columns[index]);
+    });
   }
 
-  std::vector<MergedSegment> build_outputs(const SegmentBuilder& builder) && {
+  std::vector<MergedSegment> build_outputs() && {
     const ColumnNumber cluster_column = get_cluster_column(plan_.design);
     const bool is_sorted_by_origin = plan_.may_separate_outliers && plan_.design.order_by.empty();
     const std::vector<uint32_t> order = sort_rows(
-        rows_, is_sorted_by_origin ? std::span(&cluster_column, 1) : plan_.design.order_by);
+        rows_, is_sorted_by_origin ? std::span(&cluster_column, 1) : plan_.design.order_by,
+        get_column_runner());
     const RowRange core = plan_.may_separate_outliers ? find_core_rows(rows_, cluster_column)
                                                       : RowRange{0, rows_.batch.row_count};
     const uint32_t core_count = core.end - core.begin;
     std::vector<MergedSegment> outputs;
     const auto add_output = [&](const NumberedRows& rows, std::span<const uint32_t> input_rows) {
-      outputs.push_back({builder.build_segment(plan_.table_id.storage_id, rows, plan_.design),
+      outputs.push_back({builder_.build_segment(plan_.table_id.storage_id, rows, plan_.design),
                          map_positions(input_rows)});
     };
     if (core_count < order.size()) {
@@ -148,6 +151,10 @@ class Merge {
   }
 
  private:
+  [[nodiscard]] ParallelRunner& get_column_runner() const {
+    return builder_.get_column_runner(rows_.batch.row_count);
+  }
+
   [[nodiscard]] Vector read_kept_rows(const ColumnSchema& column) const {
     VectorBuilder values(column.type.id);
     for (size_t index = 0; index < plan_.inputs.size(); ++index) {
@@ -185,6 +192,7 @@ class Merge {
   }
 
   const MergePlan& plan_;
+  const SegmentBuilder& builder_;
   const InputPositions kept_positions_;
   NumberedRows rows_;
 };
@@ -192,19 +200,27 @@ class Merge {
 }  // namespace
 
 std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder,
-                                         const std::function<void()>& pause) {
+                                         ParallelRunner& part_runner, PaceMergePart pace_part) {
   InputPositions positions = list_surviving_rows(plan);
   size_t row_count = 0;
   for (const std::vector<uint32_t>& each : positions) row_count += each.size();
   const size_t part_row_count =
       std::min<size_t>(kMaxSegmentRowCount, (row_count - 1) / plan.output_count + 1);
-  if (part_row_count == row_count) return Merge(plan, std::move(positions)).build_outputs(builder);
-  std::vector<MergedSegment> outputs;
-  for (InputPositions& part : partition_rows(plan, std::exchange(positions, {}), part_row_count)) {
-    pause();
-    std::ranges::move(Merge(plan, std::move(part)).build_outputs(builder),
-                      std::back_inserter(outputs));
+  std::vector<InputPositions> parts;
+  if (part_row_count == row_count) {
+    parts.push_back(std::move(positions));
+  } else {
+    parts = partition_rows(plan, std::exchange(positions, {}), part_row_count);
   }
+  std::vector<std::vector<MergedSegment>> outputs_by_part(parts.size());
+  part_runner.run_loop(parts.size(), [&](size_t index) {
+    pace_part([&] {
+      outputs_by_part[index] = Merge(plan, builder, std::move(parts[index])).build_outputs();
+    });
+  });
+  std::vector<MergedSegment> outputs;
+  for (std::vector<MergedSegment>& part_outputs : outputs_by_part)
+    std::ranges::move(part_outputs, std::back_inserter(outputs));
   return outputs;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <functional>
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
@@ -9,11 +10,15 @@
 
 namespace mpp {
 
-// Builds the outputs, with the rows of one in memory at a time, and calls `pause` between them.
-// That may throw to abandon the merge. Needs no lock.
+// Must call `build_part`, or throw to abandon the merge. May be called concurrently.
+using PaceMergePart = absl::FunctionRef<void(absl::FunctionRef<void()> build_part)>;
+
+// Builds the outputs in parts of at most one segment. Each thread of `part_runner` has the rows of
+// one part in memory. Needs no lock.
 std::vector<MergedSegment> execute_merge(
     const MergePlan& plan, const SegmentBuilder& builder,
-    const std::function<void()>& pause = [] {});
+    ParallelRunner& part_runner = ParallelRunner::get_serial_runner(),
+    PaceMergePart pace_part = [](absl::FunctionRef<void()> build_part) { build_part(); });
 
 // Replaces the plan's inputs by `outputs`. An empty `outputs` means that the merge has failed, and
 // delays the next attempt on those inputs. Requires the store's lock.

@@ -31,6 +31,8 @@ constexpr size_t kMaxBoundedColumnCount = 8;
 constexpr uint32_t kMinFullyBoundedRowCount = 512;
 // The core range omits one in this many rows at each end.
 constexpr uint32_t kRowsPerTrimmedRow = 16;
+// A column with fewer rows is encoded in less time than a handoff to another thread takes.
+constexpr size_t kMinParallelRowCount = 16384;
 
 std::atomic<uint64_t> record_segment_bytes = 0;
 
@@ -159,17 +161,19 @@ ColumnNumber get_cluster_column(const SegmentDesign& design) {
   return design.order_by.empty() ? kOriginColumn : design.order_by.front();
 }
 
-std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by) {
+std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by,
+                                ParallelRunner& runner) {
   std::vector<Vector> key_columns;
   for (const ColumnNumber column_number : order_by) {
     if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);
   }
   std::vector<uint32_t> order = compute_cluster_order(key_columns, rows.batch.row_count);
   if (!std::ranges::is_sorted(order)) {
-    // One column at a time, so that the rows are never in memory twice.
-    for (Vector& column : rows.batch.columns) {
+    // Each thread has only one column in memory twice.
+    runner.run_loop(rows.batch.columns.size(), [&](size_t index) {
+      Vector& column = rows.batch.columns[index];
       if (column.row_count > 0) column = select_rows(column, order);
-    }
+    });
     if (rows.compact_rows) rows.compact_order = order;
   }
   return order;
@@ -208,6 +212,10 @@ std::shared_ptr<const Segment> open_record_segment(std::string_view bytes) {
           }};
 }
 
+ParallelRunner& SegmentBuilder::get_column_runner(size_t row_count) const {
+  return row_count < kMinParallelRowCount ? ParallelRunner::get_serial_runner() : column_runner_;
+}
+
 std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
     StorageId storage_id, const NumberedRows& rows, SegmentDesign design,
     std::string_view content_key) const {
@@ -215,21 +223,26 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
   indexed_columns.push_back(kRowIdColumn);
   const std::vector<ColumnNumber> bounded_columns = choose_bounded_columns(rows, metadata.design);
+  std::atomic<uint64_t> decoded_byte_count = 0;
+  std::vector<std::vector<ColumnBounds>> bounds_by_column(rows.column_numbers.size());
   const auto load_column = [&](size_t index) {
     Vector column = rows.load_column(index);
-    metadata.decoded_byte_count += count_flat_bytes(column);
+    decoded_byte_count += count_flat_bytes(column);
     const ColumnNumber number = rows.column_numbers[index];
     if (has_comparable_bounds(column.type_id) && std::ranges::count(bounded_columns, number) > 0) {
-      metadata.column_bounds.push_back(compute_column_bounds(number, flatten_vector(column)));
+      bounds_by_column[index].push_back(compute_column_bounds(number, flatten_vector(column)));
       if (metadata.row_count > kRowGroupRowCount && !metadata.design.order_by.empty() &&
           number == get_cluster_column(metadata.design)) {
-        if (const auto core = compute_core_bounds(column)) metadata.column_bounds.push_back(*core);
+        if (const auto core = compute_core_bounds(column)) bounds_by_column[index].push_back(*core);
       }
     }
     return column;
   };
-  std::string bytes =
-      encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns);
+  std::string bytes = encode_segment(rows.column_numbers, metadata.row_count, load_column,
+                                     indexed_columns, get_column_runner(metadata.row_count));
+  for (const std::vector<ColumnBounds>& bounds : bounds_by_column)
+    std::ranges::copy(bounds, std::back_inserter(metadata.column_bounds));
+  metadata.decoded_byte_count = decoded_byte_count;
   metadata.byte_count = bytes.size();
   // All replicas must choose alike for a segment that they build with the same content key.
   const size_t max_record_bytes = content_key.empty() && record_segment_bytes > record_budget_bytes_

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/parallel_runner.h"
 #include "storage/files/segment_files.h"
 #include "storage/hidden_columns.h"
 #include "storage/segment.h"
@@ -49,7 +50,8 @@ ColumnNumber get_cluster_column(const SegmentDesign& design);
 
 // Sorts the rows by `order_by`, at most once. Those columns must be loaded. Returns the old index
 // of each row.
-std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by);
+std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by,
+                                ParallelRunner& runner);
 
 // Assigns consecutive row ids in the order of the rows. A row without an origin is the first
 // version of a new row, so its origin is its own row id.
@@ -65,10 +67,16 @@ class SegmentBuilder {
   // While the process's segments without a file exceed `record_budget_bytes`, only tiny ones get
   // none.
   SegmentBuilder(SegmentFiles& files, uint32_t file_min_rows,
-                 uint64_t record_budget_bytes = UINT64_MAX)
-      : files_(files), file_min_rows_(file_min_rows), record_budget_bytes_(record_budget_bytes) {}
+                 uint64_t record_budget_bytes = UINT64_MAX,
+                 ParallelRunner& column_runner = ParallelRunner::get_serial_runner())
+      : files_(files),
+        file_min_rows_(file_min_rows),
+        record_budget_bytes_(record_budget_bytes),
+        column_runner_(column_runner) {}
 
   [[nodiscard]] uint32_t get_file_min_rows() const { return file_min_rows_; }
+  // Returns the runner for a loop over columns that have `row_count` rows.
+  [[nodiscard]] ParallelRunner& get_column_runner(size_t row_count) const;
 
   // Precondition: `rows` has row ids and origins, and between 1 and kMaxSegmentRowCount rows.
   // A file gets `content_key`, or a new one if that is empty.
@@ -98,6 +106,7 @@ class SegmentBuilder {
   SegmentFiles& files_;
   uint32_t file_min_rows_;
   uint64_t record_budget_bytes_;
+  ParallelRunner& column_runner_;
 };
 
 }  // namespace mpp
