@@ -46,7 +46,10 @@ std::string SegmentFiles::make_file_name(StorageId storage_id) {
 std::shared_ptr<const Segment> SegmentFiles::create_file(
     const std::string& file_name, std::string_view bytes,
     std::optional<uint64_t> intact_byte_count) {
-  check_free_space(bytes.size());
+  // Concurrent writes must not each count on the same free space.
+  const uint64_t pending_byte_count = pending_write_bytes_ += bytes.size();
+  const absl::Cleanup end_write = [&] { pending_write_bytes_ -= bytes.size(); };
+  check_free_space(pending_byte_count);
   absl::Cleanup remove_partial_file = [&] { remove_file(file_name); };
   absl::Cleanup note_failure = [&] { has_write_failed_ = true; };
   write_and_sync(options_.directory / file_name, O_WRONLY | O_CREAT | O_EXCL, bytes);

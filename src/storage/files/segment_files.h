@@ -100,6 +100,8 @@ class SegmentFiles {
   Scrubber scrubber_;
   std::atomic<uint64_t> next_file_number_ = 0;
   mutable std::atomic<bool> has_write_failed_ = false;
+  // The size of the files that create_file() is writing.
+  std::atomic<uint64_t> pending_write_bytes_ = 0;
   // Until then, small writes rely on the last measurement of the free space.
   mutable std::atomic<std::chrono::steady_clock::time_point> ample_space_deadline_;
 };
