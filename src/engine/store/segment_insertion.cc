@@ -27,7 +27,7 @@ void SegmentInsertion::build(CompactRows compact_rows) {
     rows.batch.columns.push_back(is_loaded ? flatten_vector(compact_rows.read_column(index))
                                            : Vector{type_id});
   }
-  rows.compact_rows = std::make_shared<CompactRows>(std::move(compact_rows));
+  rows.read_deferred_column = [&](size_t index) { return compact_rows.read_column(index); };
   build_segments(std::move(rows), Numbering::kStoredOrder);
 }
 

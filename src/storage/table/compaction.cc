@@ -114,12 +114,21 @@ class Merge {
   Merge(const MergePlan& plan, const SegmentBuilder& builder, InputPositions positions)
       : plan_(plan), builder_(builder), kept_positions_(std::move(positions)) {
     for (const std::vector<uint32_t>& each : kept_positions_) rows_.batch.row_count += each.size();
-    const std::vector<ColumnSchema> columns = plan.inputs.front().stored->segment->get_columns();
-    for (const ColumnSchema& column : columns) rows_.add_column(column.column_number, {});
-    get_column_runner().run_loop(columns.size(), [&](size_t index) {
-      rows_.batch.columns[index] = read_kept_rows(columns[index]);
+    for (const ColumnSchema& column : columns_)
+      rows_.add_column(column.column_number, Vector{column.type.id});
+    // Only the hidden, sort and key columns are in memory together. Each other column is read when
+    // it is encoded.
+    rows_.read_deferred_column = [this](size_t index) { return read_kept_rows(columns_[index]); };
+    load_columns([&](ColumnNumber number) {
+      const auto has_column = [&](const auto& numbers) {
+        return std::ranges::count(numbers, number) > 0;
+      };
+      return number == kRowIdColumn || number == kOriginColumn ||
+             has_column(plan.design.order_by) ||
+             std::ranges::any_of(plan.design.unique_keys, has_column);
     });
   }
+  Merge(const Merge&) = delete;
 
   std::vector<MergedSegment> build_outputs() && {
     const ColumnNumber cluster_column = get_cluster_column(plan_.design);
@@ -136,6 +145,7 @@ class Merge {
                          map_positions(input_rows)});
     };
     if (core_count < order.size()) {
+      load_columns([](ColumnNumber) { return true; });
       std::vector<uint32_t> outliers;
       std::vector<uint32_t> input_rows;
       for (uint32_t row = 0; row < order.size(); ++row) {
@@ -155,6 +165,13 @@ class Merge {
     return builder_.get_column_runner(rows_.batch.row_count);
   }
 
+  void load_columns(absl::FunctionRef<bool(ColumnNumber)> is_selected) {
+    get_column_runner().run_loop(columns_.size(), [&](size_t index) {
+      if (is_selected(rows_.column_numbers[index]))
+        rows_.batch.columns[index] = rows_.load_column(index);
+    });
+  }
+
   [[nodiscard]] Vector read_kept_rows(const ColumnSchema& column) const {
     VectorBuilder values(column.type.id);
     for (size_t index = 0; index < plan_.inputs.size(); ++index) {
@@ -163,6 +180,8 @@ class Merge {
       values.append_vector(kept_positions_[index].size() == segment.get_row_count()
                                ? segment.read_column(column)
                                : segment.read_rows(column, kept_positions_[index]));
+      // The first vector of a numeric column sets the scale and drops the capacity.
+      values.reserve_rows(rows_.batch.row_count - values.get_row_count());
     }
     return values.finish();
   }
@@ -194,6 +213,7 @@ class Merge {
   const MergePlan& plan_;
   const SegmentBuilder& builder_;
   const InputPositions kept_positions_;
+  const std::vector<ColumnSchema> columns_ = plan_.inputs.front().stored->segment->get_columns();
   NumberedRows rows_;
 };
 

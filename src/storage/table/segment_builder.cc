@@ -139,9 +139,9 @@ const Vector* NumberedRows::find_column(ColumnNumber column_number) const {
 }
 
 Vector NumberedRows::load_column(size_t index) const {
-  if (!compact_rows || batch.columns[index].row_count > 0) return batch.columns[index];
-  const Vector column = compact_rows->read_column(index);
-  return compact_order.empty() ? column : select_rows(column, compact_order);
+  if (!read_deferred_column || batch.columns[index].row_count > 0) return batch.columns[index];
+  const Vector column = read_deferred_column(index);
+  return deferred_order.empty() ? column : select_rows(column, deferred_order);
 }
 
 void NumberedRows::add_column(ColumnNumber column_number, Vector column) {
@@ -174,7 +174,7 @@ std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber
       Vector& column = rows.batch.columns[index];
       if (column.row_count > 0) column = select_rows(column, order);
     });
-    if (rows.compact_rows) rows.compact_order = order;
+    if (rows.read_deferred_column) rows.deferred_order = order;
   }
   return order;
 }

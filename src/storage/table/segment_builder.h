@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -33,10 +34,11 @@ std::string hash_to_content_key(std::string_view bytes);
 struct NumberedRows {
   std::vector<ColumnNumber> column_numbers;
   Batch batch;
-  // If set, a vector of `batch` without rows stands for the column of the same index in here.
-  std::shared_ptr<const CompactRows> compact_rows;
-  // The indexes of the rows in `compact_rows`; empty if they are in order.
-  std::vector<uint32_t> compact_order;
+  // If set, a vector of `batch` without rows stands for this function's result for its index. It is
+  // called concurrently.
+  std::function<Vector(size_t index)> read_deferred_column;
+  // The indexes of the rows in the deferred columns; empty if they are in order.
+  std::vector<uint32_t> deferred_order;
 
   [[nodiscard]] Vector load_column(size_t index) const;
   // Returns null if there is no such column.
