@@ -649,3 +649,12 @@ def test_attachment_adds_a_key_beside_a_locking_cursor(oracle):
     oracle.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part FOR UPDATE")
     oracle.assert_same_result(ATTACHMENT)
     oracle.assert_same_result("FETCH ALL parts")
+
+
+def test_commit_does_not_lock_the_unlogged_table_of_an_undone_write(cluster, connection):
+    connection.execute("CREATE UNLOGGED TABLE staged (id int); SET lock_timeout = '1s'")
+    connection.execute("BEGIN; SAVEPOINT start; INSERT INTO staged VALUES (1); ROLLBACK TO start")
+    (schema,) = connection.execute("SELECT current_schema").fetchone()
+    with cluster.connect(dbname=connection.info.dbname) as other:
+        other.execute(f"BEGIN; DROP TABLE {schema}.staged")
+        assert connection.execute("COMMIT").statusmessage == "COMMIT"

@@ -178,7 +178,10 @@ void convert_or_postpone(Oid constraint_oid, bool is_referencing_table_logged) {
 // Such a key is from an earlier release, and exists until the update has converted its table.
 void refuse_unlogged_references(Oid table_oid) {
   if (!is_unlogged(table_oid) || !may_be_distributed(table_oid, false)) return;
-  const OpenRelation table(table_oid, AccessShareLock);
+  // The rollback of a savepoint releases the lock together with the writes.
+  if (!call_postgres([&] { return CheckRelationOidLockedByMe(table_oid, RowExclusiveLock, true); }))
+    return;
+  const OpenRelation table(table_oid, NoLock);
   foreach_node(ForeignKeyCacheInfo, key, copy_foreign_keys(table.get())) {
     if (!key->conenforced || !is_unlogged(key->confrelid) ||
         may_be_distributed(key->confrelid, false))
