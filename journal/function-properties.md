@@ -19,6 +19,9 @@ volatile function or node type has every effect. The two lists of generators dif
 | Compile the body, and walk its statements | Not built. It needs a case for each PL/pgSQL statement, and a subtransaction for compile errors |
 | Split the body with PostgreSQL's lexer | Chosen. A missed assignment is an error of the guard, not a wrong result |
 
+The first version found only a SET at the very start of a string, so that `EXECUTE` of `set_config()` and nested `DO` blocks,
+which had worked, raised 0A000. Strings are now split into words, because the lexer refuses a part of a command.
+
 A missed read would be a wrong result, so reads are overestimated: names match in all schemas, all user-defined casts
 count as called, and dynamic SQL, views, policies and other languages read every setting.
 

@@ -79,11 +79,16 @@ def test_condition_follows_an_assignment_in_a_body(orders):
         "EXECUTE format('SET LOCAL app.region = %L', 'south')",
         "EXECUTE format('SET app.%I = south', 'region')",
         "PERFORM pg_catalog.set_config($q$app.region$q$, 'south', true)",
+        "EXECUTE $q$SELECT pg_catalog.set_config('app.region', 'south', true)$q$",
+        "EXECUTE ' SELECT 1; SET LOCAL app.region = south'",
+        "EXECUTE 'CALL reset_region()'",
+        "DO 'BEGIN SET LOCAL app.region = south; END'",
         "SET LOCAL TIME ZONE 'America/Lima'",
     ]:
         orders.execute(
             f"""BEGIN;
                 SET LOCAL TimeZone = 'UTC';
+                CREATE PROCEDURE reset_region() LANGUAGE sql AS 'RESET app.region';
                 CREATE FUNCTION move_region() RETURNS void LANGUAGE plpgsql
                     AS $$BEGIN {body}; END$$"""
         )
@@ -91,6 +96,15 @@ def test_condition_follows_an_assignment_in_a_body(orders):
         rows = orders.assert_same_result(f"SELECT move_region() FROM orders WHERE {condition}")
         assert len(rows) == 1
         orders.execute("ROLLBACK")
+
+
+def test_dynamic_update_assigns_no_setting(orders):
+    orders.mpp.execute(
+        """CREATE FUNCTION clear_costs(name text) RETURNS void LANGUAGE plpgsql
+               AS $$BEGIN EXECUTE 'UPDATE ' || name || ' SET cost = 0'; END$$"""
+    )
+    query = f"EXPLAIN SELECT clear_costs('orders') FROM orders WHERE cost::text = {REGION}"
+    assert "MppQuery" in str(orders.mpp.execute(query).fetchall())
 
 
 def test_assignment_with_a_computed_name_is_refused(orders):
@@ -110,3 +124,10 @@ def test_invalid_body_of_an_unreached_function_raises_no_error(orders):
            CREATE FUNCTION run_invalid() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN 'x$$"""
     )
     orders.assert_same_result("SELECT run_invalid() FROM orders WHERE cost < 0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are overestimated")
+def test_function_that_reads_a_view_ignores_another_setting(orders):
+    orders.execute("CREATE VIEW region_names AS TABLE regions")
+    start_cursor(orders, "SELECT name INTO result FROM region_names")
+    orders.assert_same_result("FETCH ALL report")

@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 extern "C" {
@@ -45,6 +47,10 @@ struct Token {
 
 bool is_any_of(const Token& token, std::initializer_list<std::string_view> words) {
   return token.code != kString && std::ranges::count(words, token.text) > 0;
+}
+
+bool precedes_statement(const Token& token) {
+  return is_any_of(token, {";", "begin", "then", "else", "loop"});
 }
 
 // Returns nothing if PostgreSQL's lexer refuses `source`. The lexer holds no resource but memory.
@@ -220,14 +226,12 @@ class SettingCollector {
     if (collects_reads() && !std::exchange(has_implicit_calls_, true)) add_implicit_calls();
     for (size_t index = 1; index < tokens.size(); ++index) {
       const std::span<const Token> remainder = tokens.subspan(index);
-      const bool is_statement =
-          is_any_of(tokens[index - 1], {";", "begin", "then", "else", "loop"});
       if (tokens[index].code == kIdentifier) add_identifier(remainder);
       if (collects_reads()) {
         add_token_reads(tokens[index]);
       } else if (tokens[index].code == kString) {
         add_dynamic_command(tokens[index].text);
-      } else if (is_statement) {
+      } else if (precedes_statement(tokens[index - 1])) {
         add_set_command(remainder);
       }
     }
@@ -285,11 +289,19 @@ class SettingCollector {
 
   // `text` may be only the start of an argument of EXECUTE, which the lexer would refuse.
   void add_dynamic_command(std::string_view text) {
-    std::vector<Token> words;
-    for (const std::string_view word : absl::StrSplit(text, absl::ByAnyChar(" =;"))) {
-      words.push_back({kIdentifier, absl::AsciiStrToLower(word)});
+    if (text.find_first_of(" \t\n") == text.npos) return;
+    const std::string commands = absl::AsciiStrToLower(absl::StrReplaceAll(text, {{";", " ; "}}));
+    std::vector<Token> words = {{';', ";"}};
+    for (const std::string_view word :
+         absl::StrSplit(commands, absl::ByAnyChar(" \t\r\n=(),'\""), absl::SkipEmpty())) {
+      words.push_back({kIdentifier, std::string(word)});
     }
-    if (words.size() > 1) add_set_command(words);
+    for (size_t index = 1; index < words.size(); ++index) {
+      if (precedes_statement(words[index - 1])) add_set_command(std::span(words).subspan(index));
+      const std::string name = words[index].text.substr(words[index].text.rfind('.') + 1);
+      if (name == "set_config") add_assigned_name(get_token(words, index + 1).text);
+      add_identifier(std::array{Token{kIdentifier, name}});
+    }
   }
 
   void add_set_command(std::span<const Token> tokens) {
@@ -299,12 +311,21 @@ class SettingCollector {
     for (; get_token(tokens, index + 1).code == '.'; index += 2) {
       name += "." + get_token(tokens, index + 2).text;
     }
-    // Any other word is a placeholder of format(), or a keyword as in SET TIME ZONE and RESET ALL.
-    const bool is_name =
-        name.find('.') != std::string::npos
-            ? name.find('%') == std::string::npos && !name.ends_with('.')
-            : call_postgres([&] { return GetConfigOption(name.c_str(), true, false); }) != nullptr;
-    settings_.add_name(is_name ? name : "");
+    add_assigned_name(name);
+  }
+
+  void add_assigned_name(const std::string& name) {
+    // A computed name, or a keyword as in SET TIME ZONE and RESET ALL, may be any setting.
+    if (name.empty() || name.ends_with('.') || name.find_first_of("%$") != name.npos ||
+        is_any_of({kIdentifier, name},
+                  {"all", "authorization", "names", "schema", "time", "xml"})) {
+      return settings_.add_groups(kAllSettings);
+    }
+    // The SET clause of a dynamic UPDATE names a column instead.
+    if (name.find('.') != name.npos ||
+        call_postgres([&] { return GetConfigOption(name.c_str(), true, false); }) != nullptr) {
+      settings_.add_name(name);
+    }
   }
 
   const Volatility volatility_;
