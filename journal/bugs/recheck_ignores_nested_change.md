@@ -20,4 +20,5 @@
   another one has received updated rows.
 - **Cost:** A false 40001 remains if the statement deletes a concurrently updated row or moves it between shards, and then
   moves another row out of its partition. Exactness would need a second kind of move in the nodes' deletion records.
+  For the same reason, a row that is deleted after a move between shards raises 27000, where PostgreSQL skips it.
 - **Test:** `tests/writes/test_row_read_ahead.py`.

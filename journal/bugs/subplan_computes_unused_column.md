@@ -14,3 +14,4 @@
   That is still open if a SELECT joins the view, because the join would have to leave the nodes.
 - **Test:** `tests/queries/test_view_filters.py`, and `test_unused_column_below_a_coordinator_join_raises_no_error` in
   `tests/queries/test_speculative_errors.py`.
+- **Open:** A repetition evaluates the subqueries of its filters before the first row, so it can raise the error of one that no row reaches.

@@ -29,6 +29,9 @@ ROWS = f"""
     CREATE TABLE all_refunds PARTITION OF refunds DEFAULT;
     CREATE FUNCTION copy_value(value bigint) RETURNS bigint LANGUAGE plpgsql
         AS 'BEGIN RETURN value; END'"""
+# The guarded division makes PostgreSQL plan and run the query again.
+REPEATED_QUERY = """SELECT count(CASE WHEN id <> 3 THEN share END)
+    FROM (SELECT id, 100 / (id - 3) AS share FROM sales)"""
 
 
 def wait_until_blocked(cluster, connection):
@@ -146,8 +149,12 @@ def test_execution_keeps_a_planned_partition_that_is_being_detached(cluster, con
 
 
 def test_repetition_does_not_omit_a_partition_that_is_being_detached(cluster, connect):
-    """The guarded division makes PostgreSQL plan and run the query again."""
-    query = """SELECT count(CASE WHEN id <> 3 THEN share END)
-               FROM (SELECT id, 100 / (id - 3) AS share FROM sales)"""
     with pytest.raises(psycopg.errors.SerializationFailure, match="february"):
-        detach_during_planning(cluster, connect, query)
+        detach_during_planning(cluster, connect, REPEATED_QUERY)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.SerializationFailure, reason="the planner omits february"
+)
+def test_repetition_reads_a_partition_that_is_being_detached(cluster, connect):
+    assert detach_during_planning(cluster, connect, REPEATED_QUERY).fetchall() == [(398,)]

@@ -92,6 +92,15 @@ def test_volatile_filter_precedes_the_select_list_of_a_joined_view(oracle):
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repetition folds all parameters")
+def test_repetition_of_a_view_skips_an_unreached_subquery(oracle):
+    create_schema(oracle, "grouped")
+    oracle.assert_same_result(
+        """UPDATE stores s SET price = (SELECT count(*) FROM prices
+               WHERE store_id = s.store_id + 100 AND price = (SELECT store_id FROM stores))"""
+    )
+
+
 def test_generic_plan_filters_a_view_by_each_value(oracle):
     create_schema(oracle, "grouped")
     oracle.execute(

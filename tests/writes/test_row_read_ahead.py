@@ -533,6 +533,26 @@ def test_recheck_finds_a_partition_move_among_other_changes(connect, function_bo
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's versions end with its shard")
+@pytest.mark.parametrize(
+    ("later_change", "statement"),
+    [
+        ("DELETE FROM t", "UPDATE t SET total = 4 WHERE EXISTS (TABLE changed)"),
+        (
+            "INSERT INTO t VALUES (50, 0); UPDATE t SET id = 100 WHERE id = 50",
+            "SELECT * FROM t WHERE EXISTS (TABLE changed) FOR UPDATE",
+        ),
+    ],
+    ids=["deletion", "move_of_another_row"],
+)
+def test_recheck_skips_a_row_that_has_left_its_shard(connect, later_change, statement):
+    assert_same_recheck(
+        connect,
+        f"UPDATE t SET id = 3; {later_change}",
+        f"WITH changed AS MATERIALIZED (SELECT move_row()) {statement}",
+    )
+
+
 @pytest.mark.parametrize(
     "statement",
     [
