@@ -326,6 +326,7 @@ def test_upgrade_makes_a_referenced_table_logged(upgraded, release, method):
 def test_table_that_cannot_become_logged_does_not_block_the_upgrade(upgraded):
     """The start fails, but the servers run, so that the operator can remove the cause."""
     upgrade_unlogged_tables_beside_a_publication(upgraded, "0.2.0")
+    assert upgraded.execute("TABLE kinds") == [(1,)]
     upgraded.execute("INSERT INTO kinds VALUES (2); INSERT INTO lookup VALUES (2)")
     for statement in ("INSERT INTO child VALUES (2)", "INSERT INTO child SELECT 2 FROM kinds"):
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="unlogged table"):

@@ -37,6 +37,9 @@ std::vector<Oid> list_visible_members(Oid table_oid, Snapshot snapshot) {
   absl::flat_hash_set<Oid> known_oids;
   call_postgres([&] {
     for (size_t index = 0; index < member_oids.size(); ++index) {
+      if (get_rel_relispartition(member_oids[index]) &&
+          get_rel_relkind(member_oids[index]) != RELKIND_PARTITIONED_TABLE)
+        continue;
       ScanKeyData key;
       ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
                   ObjectIdGetDatum(member_oids[index]));
