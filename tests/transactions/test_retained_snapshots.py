@@ -304,6 +304,19 @@ def test_damaged_list_does_not_release_the_snapshots(cluster, session):
     assert cluster.fetch_value(OLD_BALANCE) == 0
 
 
+def test_removal_of_the_list_drops_only_the_snapshots(cluster, session):
+    create_snapshot(session, "base")
+    session.execute(DEPOSIT)
+    cluster.stop(cluster.coordinator)
+    (cluster.coordinator.data_directory / "global/9882").unlink()
+    cluster.start()
+    session = cluster.connect()
+    assert list_names(session) == []
+    create_snapshot(session, "base")
+    session.execute(DEPOSIT)
+    assert cluster.fetch_value(OLD_BALANCE) == 1
+
+
 def test_commit_is_durable_with_synchronous_commit_off(cluster, session):
     cluster.coordinator.arm_fault("resolver_before_round", "pause")
     cluster.coordinator.wait_for_fault("resolver_before_round")
