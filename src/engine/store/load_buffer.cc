@@ -65,7 +65,8 @@ WriteRowsReply LoadBuffer::run_or_fail(Action action) {
   }
 }
 
-WriteRowsReply LoadBuffer::append_rows(const Batch& rows) {
+WriteRowsReply LoadBuffer::append_rows(const Batch& rows,
+                                       const CompactRows::PreparedColumns* prepared) {
   if (get_type_ids(rows) != type_ids_) {
     throw_error(sqlstate::kProtocolViolation, "the columns of storage {} changed during a load",
                 target_.schema.storage_id);
@@ -78,7 +79,7 @@ WriteRowsReply LoadBuffer::append_rows(const Batch& rows) {
     const absl::Cleanup count_bytes = [this, old_byte_count = rows_.get_byte_count()] {
       environment_.collected_bytes += rows_.get_byte_count() - old_byte_count;
     };
-    rows_.append_batch(rows);
+    rows_.append_batch(rows, prepared);
     return WriteRowsReply{};
   });
 }

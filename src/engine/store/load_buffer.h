@@ -26,8 +26,9 @@ class LoadBuffer {
   // Returns whether the buffer's subtransaction is among `aborted`.
   bool roll_back(const AbortedSubtransactions& aborted);
 
-  // Takes `rows` unless the reply names a conflict of earlier rows.
-  WriteRowsReply append_rows(const Batch& rows);
+  // Takes `rows` unless the reply names a conflict of earlier rows. For `prepared`, see
+  // CompactRows.
+  WriteRowsReply append_rows(const Batch& rows, const CompactRows::PreparedColumns* prepared);
   // Starts to build the accumulated rows, unless the previous build has a conflict.
   WriteRowsReply start_build();
   // Returns when the rows of the last build are in the table, unless the reply names a conflict.

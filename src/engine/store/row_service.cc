@@ -7,6 +7,7 @@
 #include "engine/store/row_claimer.h"
 #include "engine/store/row_locker.h"
 #include "engine/store/segment_insertion.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
@@ -17,6 +18,8 @@ using Cost = TransactionQueues::Cost;
 constexpr size_t kMaxShortRowCount = 256;
 constexpr size_t kMaxShortByteCount = size_t{64} << 10;
 constexpr size_t kMaxInlineByteCount = 4096;
+// For fewer rows, an arena of their own would waste too much memory.
+constexpr uint32_t kMinPreparedRowCount = 256;
 
 Cost estimate_cost(size_t row_count, size_t byte_count) {
   return row_count > kMaxShortRowCount || byte_count > kMaxShortByteCount ? Cost::kBulk
@@ -164,21 +167,26 @@ void RowService::buffer_rows(const WriteOperator& write, BufferedRows rows,
                              BufferRowsCallback done) {
   InsertionTarget target{write.transaction, rows.replica, write.schema,
                          write.claimed_input && write.claimed_input->are_keys_unchanged};
-  transactions_.submit(write.transaction.gxid, Cost::kBulk,
-                       [this, target = std::move(target), rows = std::move(rows),
-                        done = std::move(done)](RowWriter& writer) {
-                         std::string unwritten_rows;
-                         std::optional<ErrorInfo> error;
-                         try {
-                           hit_fault_point("write_before_apply");
-                           if (has_conflict(writer.append_rows(target, rows.rows, rows.origins))) {
-                             encode_batch(rows.rows, unwritten_rows);
-                           }
-                         } catch (...) {
-                           error = replies_.add_node_name(describe_current_exception());
-                         }
-                         done(std::move(unwritten_rows), std::move(error));
-                       });
+  // A transaction's requests run one at a time, so the executor threads do what they can before.
+  auto prepared = get_pool_thread_count() > 1 && rows.rows.row_count >= kMinPreparedRowCount
+                      ? CompactRows::prepare_columns(rows.rows)
+                      : nullptr;
+  transactions_.submit(
+      write.transaction.gxid, Cost::kBulk,
+      [this, target = std::move(target), rows = std::move(rows), prepared = std::move(prepared),
+       done = std::move(done)](RowWriter& writer) {
+        std::string unwritten_rows;
+        std::optional<ErrorInfo> error;
+        try {
+          hit_fault_point("write_before_apply");
+          if (has_conflict(writer.append_rows(target, rows.rows, rows.origins, prepared.get()))) {
+            encode_batch(rows.rows, unwritten_rows);
+          }
+        } catch (...) {
+          error = replies_.add_node_name(describe_current_exception());
+        }
+        done(std::move(unwritten_rows), std::move(error));
+      });
 }
 
 // A claim is not ordered among the transaction's requests. One that follows the cancellation of its

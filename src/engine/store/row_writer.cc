@@ -70,7 +70,8 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
 }
 
 WriteRowsReply RowWriter::append_rows(const InsertionTarget& target, Batch rows,
-                                      std::span<const RowId> origins) {
+                                      std::span<const RowId> origins,
+                                      const CompactRows::PreparedColumns* prepared) {
   roll_back(target.transaction);
   if (rows.row_count == 0) return {};
   rows = add_origins(target.schema, std::move(rows), origins);
@@ -88,7 +89,7 @@ WriteRowsReply RowWriter::append_rows(const InsertionTarget& target, Batch rows,
     entry = buffers_.emplace(target.schema.storage_id,
                              std::make_unique<LoadBuffer>(environment_, target, rows));
   }
-  return entry->second->append_rows(rows);
+  return entry->second->append_rows(rows, prepared);
 }
 
 WriteRowsReply RowWriter::flush_rows(const FlushBufferedRows& request) {

@@ -18,9 +18,10 @@ class RowWriter {
   ~RowWriter();
 
   WriteRowsReply write_rows(const WriteRows& request);
-  // Serves AppendBufferedRows. `origins` is as in WriteRows.
+  // Serves AppendBufferedRows. `origins` is as in WriteRows, and `prepared` as in CompactRows.
   WriteRowsReply append_rows(const InsertionTarget& target, Batch rows,
-                             std::span<const RowId> origins = {});
+                             std::span<const RowId> origins = {},
+                             const CompactRows::PreparedColumns* prepared = nullptr);
   WriteRowsReply flush_rows(const FlushBufferedRows& request);
   // Drops the buffers of transaction.aborted_subtransactions.
   void roll_back(const TransactionContext& transaction);

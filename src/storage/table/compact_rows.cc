@@ -5,6 +5,7 @@
 #include <cstring>
 #include <functional>
 #include <numeric>
+#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -57,7 +58,7 @@ CompactRows::CompactRows(std::span<const TypeId> type_ids)
 
 char* CompactRows::allocate(size_t byte_count) {
   constexpr size_t kAlignment = alignof(Int128);
-  char* bytes = arena_->allocate(byte_count + kAlignment);
+  char* bytes = arenas_->own.allocate(byte_count + kAlignment);
   return bytes + -reinterpret_cast<uintptr_t>(bytes) % kAlignment;
 }
 
@@ -138,10 +139,39 @@ CompactRows::Piece CompactRows::store_vector(const Vector& vector, size_t column
   return piece;
 }
 
-void CompactRows::append_batch(const Batch& batch) {
+struct CompactRows::PreparedColumns {
+  // By column; nullopt if it has a dictionary.
+  std::vector<std::optional<Piece>> pieces;
+  std::shared_ptr<const Arenas> arenas;
+  size_t flat_byte_count = 0;
+};
+
+std::shared_ptr<const CompactRows::PreparedColumns> CompactRows::prepare_columns(
+    const Batch& batch) {
+  CompactRows storage(std::span<const TypeId>{});
+  PreparedColumns prepared{.arenas = storage.arenas_};
+  for (const Vector& column : batch.columns) {
+    std::optional<Piece>& piece = prepared.pieces.emplace_back();
+    if (column.dictionary) continue;
+    const Vector flat = flatten_vector(column);
+    piece = storage.store_flat_vector(flat);
+    prepared.flat_byte_count += flat.get_byte_count();
+  }
+  return std::make_shared<const PreparedColumns>(std::move(prepared));
+}
+
+void CompactRows::append_batch(const Batch& batch, const PreparedColumns* prepared) {
   if (batch.row_count == 0) return;
+  if (prepared != nullptr) {
+    arenas_->adopted.push_back(prepared->arenas);
+    byte_count_ += prepared->flat_byte_count;
+  }
   for (size_t index = 0; index < pieces_.size(); ++index) {
-    pieces_[index].push_back(store_vector(batch.columns[index], index));
+    const std::optional<Piece> piece = prepared != nullptr && index < prepared->pieces.size()
+                                           ? prepared->pieces[index]
+                                           : std::nullopt;
+    if (piece) dictionary_uses_[index] = {};
+    pieces_[index].push_back(piece ? *piece : store_vector(batch.columns[index], index));
   }
   byte_count_ += pieces_.size() * sizeof(Piece);
   row_count_ += batch.row_count;
@@ -159,7 +189,7 @@ void CompactRows::load_strings(const Piece& piece, std::string_view* strings) {
 // The result is valid for as long as this object.
 Vector CompactRows::load_values(const Piece& piece, TypeId type_id) const {
   const auto borrow = [this]<typename T>(const T* array) {
-    return array == nullptr ? nullptr : std::shared_ptr<T[]>(arena_, const_cast<T*>(array));
+    return array == nullptr ? nullptr : std::shared_ptr<T[]>(arenas_, const_cast<T*>(array));
   };
   Vector flat{.type_id = type_id,
               .physical_type = piece.physical_type,
@@ -193,7 +223,7 @@ Vector CompactRows::read_strings(std::span<const Piece> pieces, TypeId type_id) 
     if (piece.nulls != nullptr) std::copy_n(piece.nulls, piece.row_count, &values.nulls[offset]);
     offset += piece.row_count;
   }
-  values.string_owner = arena_;
+  values.string_owner = arenas_;
   if (std::ranges::count(pieces, 0U, &Piece::code_count) == std::ssize(pieces)) return values;
   std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(row_count_);
   uint32_t* output = codes.get();

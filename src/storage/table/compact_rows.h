@@ -16,8 +16,13 @@ class CompactRows {
  public:
   explicit CompactRows(std::span<const TypeId> type_ids);
 
-  // Keeps no reference to the batch.
-  void append_batch(const Batch& batch);
+  // The compact form of those columns of a batch that do not depend on earlier batches.
+  struct PreparedColumns;
+
+  // Does most of the work of append_batch(), on any thread.
+  static std::shared_ptr<const PreparedColumns> prepare_columns(const Batch& batch);
+  // Keeps no reference to the batch. `prepared` is null, or has been made from its leading columns.
+  void append_batch(const Batch& batch, const PreparedColumns* prepared = nullptr);
 
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   // Of the rows as flat vectors.
@@ -34,7 +39,7 @@ class CompactRows {
     uint32_t width = 0;
     const void* offsets = nullptr;
   };
-  // One column of one batch. Its pointers are into arena_.
+  // One column of one batch. Its pointers are into arenas_.
   struct Piece {
     uint32_t row_count = 0;
     PhysicalType physical_type = PhysicalType::kInt64;
@@ -59,6 +64,11 @@ class CompactRows {
     size_t byte_count = 0;
     bool is_stored = false;
   };
+  struct Arenas {
+    StringArena own;
+    // Those of the appended PreparedColumns.
+    std::vector<std::shared_ptr<const Arenas>> adopted;
+  };
 
   char* allocate(size_t byte_count);
   template <typename T>
@@ -75,7 +85,7 @@ class CompactRows {
   std::vector<TypeId> type_ids_;
   std::vector<std::vector<Piece>> pieces_;
   std::vector<DictionaryUse> dictionary_uses_;
-  std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
+  std::shared_ptr<Arenas> arenas_ = std::make_shared<Arenas>();
   uint32_t row_count_ = 0;
   size_t byte_count_ = 0;
 };

@@ -25,7 +25,8 @@ TEST(CompactRowsTest, ReturnsTheRowsThatABatchBuilderReturns) {
       for (const TypeId type_id : kRandomTypeIds) {
         batch.columns.push_back(make_random_vector(random, type_id, batch.row_count));
       }
-      rows.append_batch(batch);
+      rows.append_batch(batch,
+                        random() % 2 == 0 ? CompactRows::prepare_columns(batch).get() : nullptr);
       builder.append_batch(batch);
     }
     const Batch expected = builder.finish();
@@ -57,6 +58,24 @@ TEST(CompactRowsTest, StoresADictionaryOfSeveralBatchesOnce) {
   for (uint32_t row = 0; row < kRowCount; ++row) {
     EXPECT_TRUE(column.get_value(row) == entries[row % entries.size()]) << "row " << row;
   }
+}
+
+TEST(CompactRowsTest, StoresADictionaryAgainAfterAPreparedBatch) {
+  const auto dictionary =
+      std::make_shared<const Vector>(make_vector(TypeId::kText, std::vector<Value>{"entry"}));
+  const auto codes = allocate_array<uint32_t>(1);
+  codes[0] = 0;
+  const Batch dictionary_batch{{make_dictionary_vector(dictionary, codes, 1)}, 1};
+  const Batch flat_batch{{make_vector(TypeId::kText, std::vector<Value>{"flat"})}, 1};
+  CompactRows rows(std::vector{TypeId::kText});
+  CompactRows unprepared_rows(std::vector{TypeId::kText});
+  for (const Batch& batch : {dictionary_batch, flat_batch, dictionary_batch}) {
+    rows.append_batch(batch, CompactRows::prepare_columns(batch).get());
+    unprepared_rows.append_batch(batch);
+    EXPECT_TRUE(rows.read_column(0).get_value(rows.get_row_count() - 1) ==
+                batch.columns[0].get_value(0));
+  }
+  EXPECT_EQ(rows.get_byte_count(), unprepared_rows.get_byte_count());
 }
 
 }  // namespace
