@@ -1,9 +1,11 @@
 #include "storage/table/compaction.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "common/hash.h"
 #include "common/serialization.h"
+#include "storage/files/row_id_file.h"
 
 namespace mpp {
 namespace {
@@ -32,7 +34,10 @@ class CompactionTest : public testing::Test {
   }
 
   uint64_t seed_ = 0;
-  SegmentFiles files_{{.directory = testing::TempDir()}};
+  SegmentFiles files_{
+      {.directory = testing::TempDir(),
+       .incarnation = static_cast<uint64_t>(getpid()),
+       .release_file = [this](const std::string& name) { files_.remove_file(name); }}};
   SegmentBuilder serial_builder_{files_, UINT32_MAX};
   ParallelRunner column_runner_{"column", kThreadCount, kThreadCount};
   ParallelRunner part_runner_{"part", kThreadCount, kThreadCount / 2};
@@ -53,6 +58,29 @@ TEST_F(CompactionTest, OutputsDoNotDependOnThreadCount) {
     const auto get_positions = &MergedSegment::Input::new_positions;
     EXPECT_TRUE(std::ranges::equal(actual[index].inputs, expected[index].inputs, {}, get_positions,
                                    get_positions));
+  }
+}
+
+TEST_F(CompactionTest, ReorderedOriginsShareTheBytesOfEqualRowIds) {
+  MergePlan plan = make_plan(4);
+  plan.output_count = 1;
+  const auto stored = execute_merge(plan, serial_builder_).at(0).stored;
+  const Segment& segment = *stored->segment;
+  NumberedRows rows_without_origins{.batch = {.row_count = segment.get_row_count()}};
+  for (const ColumnSchema& column : segment.get_columns()) {
+    if (column.column_number != kOriginColumn)
+      rows_without_origins.add_column(column.column_number, segment.read_column(column));
+  }
+  constexpr size_t kColumnEntryBytes = 3;
+  EXPECT_EQ(stored->metadata.byte_count,
+            kColumnEntryBytes + encode_segment(rows_without_origins.column_numbers,
+                                               rows_without_origins.batch, {&kRowIdColumn, 1})
+                                    .size());
+  const std::vector<RowId> row_ids = read_row_ids(segment);
+  for (uint32_t position = 0; position < row_ids.size(); position += 997) {
+    EXPECT_EQ(segment.find_rows(get_hidden_column(kOriginColumn),
+                                make_row_id_vector({&row_ids[position], 1})),
+              std::vector{position});
   }
 }
 

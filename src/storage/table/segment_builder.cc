@@ -100,6 +100,12 @@ std::optional<ColumnBounds> compute_core_bounds(const Vector& sorted_column) {
   return bounds.has_nulls ? std::nullopt : std::optional(bounds);
 }
 
+bool do_origins_equal_row_ids(const NumberedRows& rows) {
+  const RowId* row_ids = rows.find_column(kRowIdColumn)->get_values<RowId>();
+  const Vector origins = flatten_vector(*rows.find_column(kOriginColumn));
+  return std::equal(row_ids, row_ids + rows.batch.row_count, origins.get_values<RowId>());
+}
+
 SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
   const std::span<const RowId> row_ids(rows.find_column(kRowIdColumn)->get_values<RowId>(),
                                        rows.batch.row_count);
@@ -222,6 +228,8 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   SegmentMetadata metadata = describe_rows(rows, std::move(design));
   std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
   indexed_columns.push_back(kRowIdColumn);
+  // With the same index, the two columns have the same bytes, which the segment stores once.
+  if (do_origins_equal_row_ids(rows)) indexed_columns.push_back(kOriginColumn);
   const std::vector<ColumnNumber> bounded_columns = choose_bounded_columns(rows, metadata.design);
   std::atomic<uint64_t> decoded_byte_count = 0;
   std::vector<std::vector<ColumnBounds>> bounds_by_column(rows.column_numbers.size());
