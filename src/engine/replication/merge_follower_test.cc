@@ -38,6 +38,30 @@ TEST_F(MergeFollowerTest, FollowerGetsTheMergedFilesOfItsLeader) {
   EXPECT_EQ(copy_replica(follower, 2), 0);
 }
 
+TEST_F(MergeFollowerTest, SeveralTablesAreMergedAndAdoptedWithEightThreads) {
+  constexpr size_t kTableCount = 3;
+  for (TestNode* node : peers) {
+    node->options.queries.thread_count = 8;
+    node->options.write_buffer_bytes = uint64_t{1} << 30;
+    node->restart();
+    node->notify(AnnounceShardMap{{.shards = {{.id = 0, .replicas = {{0, 1}, {1, 1}}}}}});
+  }
+  for (schema.storage_id = 1; schema.storage_id <= kTableCount; ++schema.storage_id) {
+    for (int64_t batch = 0; batch < 4; ++batch)
+      insert_on_both(make_accounts(batch * 5000, 5000, -batch));
+  }
+  wait_until([&] {
+    synchronize();
+    follower.notify(SynchronizeNode{{.epoch_id = 1}, {take_snapshot()}});
+    return count_files() == kTableCount && list_content_keys(follower) == list_content_keys(*this);
+  });
+  for (schema.storage_id = 1; schema.storage_id <= kTableCount; ++schema.storage_id) {
+    follower.schema = schema;
+    EXPECT_EQ(list_accounts(*capture()).size(), 20000);
+    expect_same_rows(follower, take_snapshot());
+  }
+}
+
 TEST_F(MergeFollowerTest, FailedAdoptionIsRepeated) {
   for (TestNode* node : peers)
     node->notify(AnnounceShardMap{{.shards = {{.id = 0, .replicas = {{0, 1}, {1, 1}}}}}});

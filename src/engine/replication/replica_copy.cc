@@ -74,8 +74,9 @@ bool CopyRound::is_reusable(const StoredSegment& stored, const SegmentReference&
 
 std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentReference& reference) {
   environment_.replies.check_is_current(requester_);
-  if (auto old = old_segments_[reference.content_key].lock(); old && is_reusable(*old, reference))
-    return old;
+  if (const auto entry = old_segments_.find(reference.content_key); entry != old_segments_.end()) {
+    if (auto old = entry->second.lock(); old && is_reusable(*old, reference)) return old;
+  }
   if (reference.bytes.empty() && !reference.metadata.file_name.empty()) {
     if (auto salvaged = environment_.builder.try_import_salvaged_file(reference.metadata))
       return salvaged;
@@ -89,6 +90,30 @@ std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentRefe
         kMovePauseFactor * (std::chrono::steady_clock::now() - start_time), kMaxMovePause));
   }
   return stored;
+}
+
+void CopyRound::stage_intact_segments(const ReplicaManifest& manifest) {
+  std::set<std::string_view> content_keys;
+  std::vector<const SegmentReference*> references;
+  for (const TableManifest& table : manifest.tables) {
+    for (const SegmentManifest& each : table.segments) {
+      if (each.segment.bytes.empty() && content_keys.insert(each.segment.content_key).second)
+        references.push_back(&each.segment);
+    }
+  }
+  environment_.transfer_runner.run_loop(references.size(), [&](size_t index) {
+    const SegmentReference& reference = *references[index];
+    staging_.get_or_make_entry(
+        request_.replica, reference.content_key, [&]() -> StagingArea::Entry {
+          try {
+            const SegmentPart part{obtain_segment(reference),
+                                   make_position_range(reference.metadata.row_count)};
+            return part.stored ? std::make_shared<SegmentParts>(1, part) : nullptr;
+          } catch (const DamagedSourceError&) {
+            return nullptr;
+          }
+        });
+  });
 }
 
 // The node's own file is preferred, because it may only be unreadable for a while.
@@ -186,6 +211,7 @@ bool CopyRound::import_segment(const SegmentReference& reference, StorageId stor
 
 std::optional<ReplicaImage> CopyRound::import_manifest(const ReplicaManifest& manifest) {
   try {
+    if (!request_.is_last_round) stage_intact_segments(manifest);
     return decode_manifest(manifest, std::bind_front(&CopyRound::import_segment, this));
   } catch (const Error& error) {
     if (error.get_info().sqlstate == sqlstate::kDiskFull) erase_dropped_tables(manifest);

@@ -24,7 +24,11 @@ class CopyRound {
   void erase_dropped_tables(const ReplicaManifest& manifest);
   [[nodiscard]] bool is_reusable(const StoredSegment& stored,
                                  const SegmentReference& reference) const;
+  // Thread-safe.
   std::shared_ptr<const StoredSegment> obtain_segment(const SegmentReference& reference);
+  // Stages the intact segments of `manifest` concurrently, and leaves the others to
+  // stage_segment().
+  void stage_intact_segments(const ReplicaManifest& manifest);
   // The first part has the rows that were found. If some were not, and the request allows it, a
   // second part has the damaged file. Returns null if the source has removed the segment.
   StagingArea::Entry obtain_or_rebuild_segment(const SegmentReference& reference,
@@ -46,7 +50,7 @@ class CopyRound {
   std::map<std::string, std::weak_ptr<const StoredSegment>> old_segments_;
   // Its other segments.
   decltype(old_segments_) damaged_old_segments_;
-  uint64_t byte_count_ = 0;
+  std::atomic<uint64_t> byte_count_ = 0;
 };
 
 // A round that has fetched or written more than this counts as large.

@@ -45,6 +45,19 @@ TEST_F(ReplicaServiceTest, CopyHasTheVersionsOfLiveSnapshotsAndRefusesOthers) {
   EXPECT_EQ(get_sqlstate([&] { spare.capture({.snapshot = ended}); }), sqlstate::kSnapshotTooOld);
 }
 
+TEST_F(ReplicaServiceTest, CopyWithEightThreadsFetchesEachSegmentOnce) {
+  spare.options.queries.thread_count = 8;
+  spare.restart();
+  for (int64_t index = 0; index < 7; ++index)
+    insert_and_commit(make_random_accounts(index * 20000, 20000));
+  uint64_t expected_byte_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(options.segment_directory))
+    expected_byte_count += entry.file_size();
+  EXPECT_EQ(copy_replica(spare, 2), expected_byte_count);
+  spare.restart();
+  expect_same_rows(spare, take_snapshot());
+}
+
 TEST_F(ReplicaServiceTest, LastRoundWaitsForTheOutcomesOfPreparedTransactions) {
   const TransactionContext transaction = begin();
   insert(transaction, {{1, 0}});
