@@ -5,11 +5,11 @@
 #include <cstring>
 #include <functional>
 #include <numeric>
-#include <optional>
 #include <ranges>
 #include <utility>
 
 #include "common/integer_range.h"
+#include "common/memory_headroom.h"
 #include "common/prefetch.h"
 #include "common/simd.h"
 #include "common/string_views.h"
@@ -58,6 +58,11 @@ CompactRows::CompactRows(std::span<const TypeId> type_ids)
 
 char* CompactRows::allocate(size_t byte_count) {
   constexpr size_t kAlignment = alignof(Int128);
+  if (auto& arrays = arenas_->heap_arrays) {
+    static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= kAlignment);
+    check_memory_headroom(byte_count);
+    return arrays->emplace_back(std::make_unique_for_overwrite<char[]>(byte_count)).get();
+  }
   char* bytes = arenas_->own.allocate(byte_count + kAlignment);
   return bytes + -reinterpret_cast<uintptr_t>(bytes) % kAlignment;
 }
@@ -149,6 +154,7 @@ struct CompactRows::PreparedColumns {
 std::shared_ptr<const CompactRows::PreparedColumns> CompactRows::prepare_columns(
     const Batch& batch) {
   CompactRows storage(std::span<const TypeId>{});
+  storage.arenas_->heap_arrays.emplace();
   PreparedColumns prepared{.arenas = storage.arenas_};
   for (const Vector& column : batch.columns) {
     std::optional<Piece>& piece = prepared.pieces.emplace_back();

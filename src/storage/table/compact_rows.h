@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -66,6 +67,8 @@ class CompactRows {
   };
   struct Arenas {
     StringArena own;
+    // If set, it replaces `own`, whose many small blocks would fill the pool that queries use.
+    std::optional<std::vector<std::unique_ptr<char[]>>> heap_arrays;
     // Those of the appended PreparedColumns.
     std::vector<std::shared_ptr<const Arenas>> adopted;
   };
