@@ -2,7 +2,22 @@
 
 #include <algorithm>
 
+#include "storage/encoding/encoded_column.h"
+
 namespace mpp {
+namespace {
+
+bool should_use_row_id_runs(const StoredSegment& stored, size_t row_id_count) {
+  // Fewer rows are searched as quickly without the runs.
+  constexpr uint32_t kMinSegmentRowCount = 1 << 15;
+  // So many ids read most row groups of an index, which costs more than finding the runs.
+  constexpr size_t kMinBulkRowIdCount = 256;
+  return stored.metadata.row_count >= kMinSegmentRowCount &&
+         (row_id_count >= kMinBulkRowIdCount || stored.row_id_runs.find() ||
+          stored.segment->find_column({kRowIdColumn})->get_index() == nullptr);
+}
+
+}  // namespace
 
 RowIdSet::RowIdSet(std::vector<RowId> row_ids) : row_ids_(std::move(row_ids)) {
   if (!std::ranges::is_sorted(row_ids_)) std::ranges::sort(row_ids_);
@@ -37,9 +52,7 @@ std::vector<uint32_t> RowIdSet::find_by_row_id(const StoredSegment& stored) cons
   const SegmentMetadata& metadata = stored.metadata;
   const std::span<const RowId> row_ids = select_range(metadata.min_row_id, metadata.max_row_id);
   if (!metadata.has_consecutive_row_ids && !row_ids.empty()) {
-    // Fewer rows are searched as quickly without the runs.
-    constexpr uint32_t kMinIndexedRowCount = 1 << 15;
-    if (metadata.row_count >= kMinIndexedRowCount) {
+    if (should_use_row_id_runs(stored, row_ids.size())) {
       const auto runs = stored.row_id_runs.get_or_create(
           [&] { return std::make_shared<RowIdRuns>(*stored.segment); });
       if (runs->is_usable()) return runs->find_positions(row_ids);

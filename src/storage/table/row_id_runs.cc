@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "storage/encoding/encoded_column.h"
-
 namespace mpp {
 
 RowIdRuns::RowIdRuns(const Segment& segment) {
   constexpr uint32_t kMinMeanRunLength = 8;
   charge_bytes(sizeof *this);
-  if (segment.find_column({kRowIdColumn})->get_index() != nullptr) return;
   const Vector column = flatten_vector(segment.read_column({kRowIdColumn}));
   std::vector<Run> runs;
   for (uint32_t position = 0; position < column.row_count; ++position) {
