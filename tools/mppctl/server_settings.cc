@@ -94,6 +94,8 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
       format_buffer_size(kExchangeMemoryPercent, kExchangeMegabytesPerThread);
   settings["mpp.write_buffer"] =
       format_buffer_size(kWriteBufferPercent, kWriteBufferMegabytesPerThread);
+  // The data of a node grows with its cores.
+  settings["mpp.scrub_rate"] = format_megabytes(std::max<uint64_t>(thread_count / 2, 4));
   settings["mpp.executor_threads"] = std::to_string(thread_count);
   // A data node's buffers hold only the catalog and the record table.
   settings["shared_buffers"] =
