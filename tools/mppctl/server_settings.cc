@@ -87,7 +87,11 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
   }
   const uint64_t thread_count = std::max<size_t>(get_core_count() / data_node_count, 1);
   const auto format_buffer_size = [&](uint64_t percent, uint64_t megabytes_per_thread) {
-    const uint64_t limit = std::max(kMinBufferLimitMegabytes, thread_count * megabytes_per_thread);
+    // A user's own limit shows that the node may not have its whole share.
+    const uint64_t limit =
+        has_own_memory_limit(config, node)
+            ? kMinBufferLimitMegabytes
+            : std::max(kMinBufferLimitMegabytes, thread_count * megabytes_per_thread);
     return format_megabytes(std::clamp<uint64_t>(share * percent / 100, 8, limit));
   };
   settings["mpp.exchange_memory"] =
