@@ -82,8 +82,6 @@ endfunction()
 add_layer(common STATIC fmt::fmt hwy::hwy hwy::hwy_contrib PkgConfig::XXHASH Threads::Threads FastFloat::fast_float
           absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector absl::strings
           absl::cleanup absl::function_ref absl::any_invocable absl::time)
-find_package(mimalloc REQUIRED)
-target_link_libraries(mpp_common PUBLIC mimalloc)
 target_include_directories(mpp_common PUBLIC src)
 target_include_directories(mpp_common SYSTEM PUBLIC ${ASIO_INCLUDE_DIRECTORY}
                            ${BOOST_INCLUDE_DIRECTORY})

@@ -25,7 +25,6 @@ dependencies:
   - libabseil=20260526.0
   - libboost-headers=1.91.0
   - libhwy=1.4.0
-  - mimalloc=3.4.1
   - nlohmann_json=3.12.0
   - openssl=3
   - re2=2025.11.05

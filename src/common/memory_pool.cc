@@ -1,6 +1,5 @@
 #include "common/memory_pool.h"
 
-#include <mimalloc.h>
 #include <sched.h>
 #include <sys/mman.h>
 
@@ -260,9 +259,16 @@ void* allocate_block(size_t byte_count) {
     if (void* block = FileBackedScope::try_allocate_block(byte_count)) return block;
   }
   if (!kIsPoolEnabled) return ::operator new(byte_count, kAlignment);
-  void* block = mi_malloc_aligned(std::max(byte_count, kMinBlockBytes), kCacheLineBytes);
-  if (block == nullptr) report_allocation_failure();
-  return block;
+  if (byte_count > kMaxBlockBytes) throw std::bad_alloc();
+  const SizeClass size_class(byte_count);
+  void* block = byte_count <= kMaxThreadBlockBytes ? thread_lists.pop_block(size_class) : nullptr;
+  if (block != nullptr) return block;
+  const size_t stripe_index = get_own_stripe_index();
+  block = stripes[stripe_index].pop_block(size_class);
+  if (block != nullptr) return block;
+  return size_class.byte_count >= kHugePageBytes
+             ? obtain_large_block(stripe_index, size_class)
+             : create_small_block(stripe_index, size_class.byte_count);
 }
 
 void release_block(void* block, size_t byte_count) noexcept {
@@ -270,7 +276,26 @@ void release_block(void* block, size_t byte_count) noexcept {
     return;
   }
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
-  mi_free(block);
+  if (byte_count > kMaxThreadBlockBytes) {
+    SharedLists& stripe = stripes[get_own_stripe_index()];
+    const MutexLock lock(stripe.mutex);
+    return stripe.lists.push_block(block, SizeClass(byte_count), stripe_limit_bytes);
+  }
+  // A full cache gives up a share of all its classes. Passing on only this block would let unused
+  // classes fill it, and every later allocation would contend for the shared lists.
+  if (thread_lists.get_byte_count() + 2 * byte_count > thread_limit_bytes &&
+      stripe_limit_bytes > 0) {
+    SharedLists& stripe = stripes[get_own_stripe_index()];
+    const MutexLock lock(stripe.mutex);
+    // The analysis cannot see that evict_blocks() calls this function under the lock.
+    const auto share_block = [&](void* evicted, SizeClass size_class)
+                                 ABSL_NO_THREAD_SAFETY_ANALYSIS {
+                                   stripe.lists.push_block(evicted, size_class, stripe_limit_bytes);
+                                 };
+    thread_lists.evict_blocks(thread_limit_bytes / 2, share_block);
+  }
+  thread_local ThreadCacheCleanup cleanup;
+  thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
 }
 
 void set_block_pool_thread_count(size_t thread_count) {
