@@ -24,6 +24,7 @@ if(MPP_SANITIZE MATCHES address)
   execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so
                   OUTPUT_VARIABLE sanitizer_runtime OUTPUT_STRIP_TRAILING_WHITESPACE)
   target_sources(mppctl PRIVATE sanitized_servers.cc)
+  target_sources(pg_mpp PRIVATE unsanitized_programs.cc)
   set_source_files_properties(sanitized_servers.cc PROPERTIES
                               COMPILE_DEFINITIONS MPP_SANITIZER_RUNTIME="${sanitizer_runtime}")
 endif()
