@@ -3,8 +3,8 @@
 From 1 to 16 threads, COPY gained 1.5x, CREATE TABLE AS 1.4x, UPDATE 2.7x and VACUUM nothing. One thread ran
 all large merges, a load had one build per shard, and one thread per transaction copied rows into the buffers.
 
-**The target of 6x is not yet measured.** All runs below shared 32 cores at load averages of 56 to 165, and the engine
-got 1 to 4 cores. Elapsed times therefore say little; processor times and the threads' shares say more.
+**No run has reached the target of 6x.** All runs below shared 32 cores at load averages of 45 to 165, and the engine
+got 1 to 8 cores. Elapsed times therefore say little; processor times and the threads' shares say more.
 
 ## Design
 
@@ -41,6 +41,11 @@ Each row adds to the one above. Compare only within a series.
 | | Bulk lookups use `RowIdRuns` | 5.1–6.0 (7.2–8.4) | 4.0–4.7 (4.9–6.4) | 2.6–3.0 (3.2–3.6) | **2.6–3.0 (3.9–4.5)** | 4.6–4.7 |
 | 3, 1 thread | 0.2.1 | 5.5–7.6 (6.1–6.6) | 4.3–4.8 (3.3–4.0) | 2.8–3.4 (2.4–2.7) | 7.2–10.3 (6.4–8.5) | 1.6 |
 | | All but the bulk lookups | 6.6–8.0 (6.2–7.4) | **3.3–3.5 (2.6–2.7)** | 2.5–3.6 (2.1–2.8) | 7.3–10.8 (6.6–7.4) | 1.6 |
+| 4, load average 45–71 | 0.2.1, 16 threads | 2.9–3.3 (10.2–11.3) | 4.5–5.3 (4.2–5.1) | 1.4–2.0 (4.1–5.2) | 1.2–2.2 (8.1–8.3) | 3.0 |
+| | All changes, 16 threads | 1.3–3.3 (8.8–13.7) | 0.9–1.7 (6.6–6.9) | 0.8–1.2 (4.1–5.3) | 0.7–1.1 (4.6–5.4) | 5.7–6.0 |
+| | All changes, 1 thread | 2.6–4.6 (5.7–8.6) | 2.4–4.7 (2.3–4.5) | 0.9–2.3 (1.7–4.2) | 1.9–2.5 (3.7–4.3) | 1.6 |
+
+The servers were not pinned, so a load with 1 thread used about 2 cores.
 
 - Parallel merges at first cost more processor time: half of it went to clearing new pages, because each merge held all
   its columns. Deferred columns cut that share to 30%. With 16 threads, VACUUM still takes about twice the processor time of one.
@@ -55,6 +60,8 @@ Each row adds to the one above. Compare only within a series.
 ## Remaining
 
 - Measure the speedups, and the commit p99 beside merges and transfers, on an idle machine.
+- The helpers' working memory, one column each, and what their malloc arenas retain are in no budget. With a write buffer of 128 MB, the
+  peak rose from 466 to 905 MB on 32 threads, and from 402 to 613 MB on 8 (one run each, together with the larger block pool).
 - Clearing pages is the largest entry of the profiles of COPY, VACUUM and CREATE TABLE AS (13% to 35%).
 - A build's key set, sort order, file write and key check are serial, and a load has only one build per shard. `mpp-copy-input` has 4% of COPY.
   VACUUM runs one merge per shard at a time, and `partition_rows()` is serial.
