@@ -9,6 +9,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The overall architecture](architecture.md)
 - [The engine inside a PostgreSQL server](data-node-host.md)
 - [Where a table's storage id, placement and keys live](table-catalog.md)
+- [Extensible formats, the cluster version and the table design](extensible-formats.md)
 - [Running the servers from anywhere, as an unprivileged user](runtime-and-mppctl.md)
 - [Connections and flow control](node-connections.md)
 - [Online backup](backup.md)
@@ -43,6 +44,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Tables that grow and age](aging-and-scale.md)
 - [Unique keys and bulk loads](unique-keys-and-loads.md)
 - [Parallel COPY](parallel-copy.md)
+- [Loads and maintenance on many cores](parallel-maintenance.md)
 - [Bulk modifications on the data nodes](bulk-modifications.md)
 - [Writes that fell onto the coordinator](write-cliffs.md)
 
@@ -71,6 +73,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Sort and window](sort-and-window.md)
 - [Dictionaries that buffered batches keep alive](buffered-dictionaries.md)
 - [The CPU cost of a report on a data node](execution-cost.md)
+- [Reports on a node with many cores](large-nodes.md)
 - [Grouping and writing millions of long keys](text-grouping.md)
 
 ## Exchanges and scheduling
