@@ -147,3 +147,29 @@ def test_xml_expression_follows_a_changed_setting(orders):
            WHERE cost * 0
                + strpos(xmlelement(name a, 'abc'::bytea, current_date)::text, 'YWJj') > 0"""
     )
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["cost::affordable", "cost::approved", "cast_cost(cost)", "return_cost(cost)"],
+)
+@pytest.mark.parametrize("is_cursor", [False, True])
+def test_domain_constraint_follows_a_changed_setting(orders, expression, is_cursor):
+    orders.execute(
+        f"""CREATE DOMAIN affordable AS int CHECK (VALUE < {BUDGET});
+            CREATE DOMAIN approved AS int CHECK (VALUE < get_budget());
+            CREATE FUNCTION cast_cost(int) RETURNS int STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN $1::affordable; END';
+            CREATE FUNCTION return_cost(int) RETURNS affordable STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN $1; END';
+            SET app.budget = 10"""
+    )
+    source = f"FROM orders WHERE {expression} = 0"
+    statement = f"SELECT {SPEND} {source}"
+    if is_cursor:
+        orders.execute(f"BEGIN; DECLARE report CURSOR FOR SELECT cost {source}; FETCH report")
+        orders.execute("SET app.budget = 0")
+        statement = "FETCH report"
+    with pytest.raises(psycopg.Error) as error:
+        orders.mpp.execute(statement if is_cursor else f"{statement} LIMIT 20")
+    assert error.value.sqlstate == ("55000" if is_cursor else "23514")

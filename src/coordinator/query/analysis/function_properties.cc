@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/query/analysis/builtin_functions.h"
+#include "coordinator/query/analysis/domain_checks.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -17,7 +18,6 @@ extern "C" {
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
-#include "utils/typcache.h"
 }
 
 namespace mpp {
@@ -63,7 +63,7 @@ constexpr Oid kScalarTypeOids[] = {
     INT8OID, INTERVALOID,  JSONBOID,       JSONOID,    NAMEOID,   NUMERICOID, TEXTOID,
     TIMEOID, TIMESTAMPOID, TIMESTAMPTZOID, UNKNOWNOID, UUIDOID,   VARCHAROID};
 
-// The functions down to list_domain_checks() are C-style code. The compiled volatile functions that
+// The functions down to get_setting_name() are C-style code. The compiled volatile functions that
 // run queries are marked as parallel unsafe.
 bool may_volatile_function_run_query(Oid function_oid) {
   HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
@@ -80,17 +80,6 @@ bool may_volatile_function_run_query(Oid function_oid) {
 const char* get_setting_name(const FuncExpr& call) {
   const auto* name = as<Const>(linitial(call.args));
   return IsA(name, Const) && !name->constisnull ? TextDatumGetCString(name->constvalue) : "";
-}
-
-List* list_domain_checks(Oid domain_oid) {
-  // The memory context's reset callback reads the reference.
-  auto* reference = palloc_object(DomainConstraintRef);
-  InitDomainConstraintRef(domain_oid, reference, CurrentMemoryContext, false);
-  List* checks = NIL;
-  foreach_node(DomainConstraintState, constraint, reference->constraints) {
-    if (constraint->check_expr != nullptr) checks = lappend(checks, constraint->check_expr);
-  }
-  return checks;
 }
 
 BuiltinFunction get_builtin_entry(Oid function_oid) {
@@ -216,12 +205,13 @@ FunctionProperties analyze_node(Node* node) {
     case T_XmlExpr:
       add_stable_reads(kBuiltinInputSettings);
       break;
-    case T_CoerceToDomain:
-      properties.effect = analyze_expression(call_postgres([&] {
-                            check_stack_depth();
-                            return list_domain_checks(as<CoerceToDomain>(node)->resulttype);
-                          })).effect;
+    case T_CoerceToDomain: {
+      const FunctionProperties checks =
+          analyze_expression(list_domain_checks(as<CoerceToDomain>(node)->resulttype));
+      properties.effect = checks.effect;
+      properties.read_settings = checks.read_settings;
       break;
+    }
     case T_NextValueExpr:
       return analyze_function(F_NEXTVAL);
     default:

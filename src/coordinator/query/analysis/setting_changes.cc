@@ -9,6 +9,8 @@
 #include <array>
 #include <span>
 
+#include "coordinator/query/analysis/domain_checks.h"
+
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
@@ -89,7 +91,7 @@ const Token& get_token(std::span<const Token> tokens, size_t index) {
 std::string_view get_literal_argument(std::span<const Token> tokens) {
   const bool is_literal =
       get_token(tokens, 2).code == kString && is_any_of(get_token(tokens, 3), {",", ")"});
-  return is_literal ? tokens[2].text : std::string_view();
+  return is_literal ? get_token(tokens, 2).text : std::string_view();
 }
 
 // The functions down to list_user_casts() are C-style code. Searches all schemas, because the
@@ -145,6 +147,7 @@ class SettingCollector {
   explicit SettingCollector(Volatility volatility) : volatility_(volatility) {}
 
   void add_node(Node* node) {
+    if (IsA(node, CoerceToDomain)) return add_type(as<CoerceToDomain>(node)->resulttype);
     const FunctionProperties properties = analyze_node(node);
     if (!properties.is_user_defined) return add_properties(properties);
     visit_node_functions(node, [&](Oid function_oid) { add_function(function_oid); });
@@ -176,6 +179,8 @@ class SettingCollector {
     if (is_in_body_ && properties.effect == Effect::kAny) add_unknown_code();
   }
 
+  void add_type(Oid type_oid) { add_tree(list_domain_checks(type_oid)); }
+
   void add_function(Oid function_oid) {
     if (function_oid == InvalidOid) return;
     const FunctionProperties properties = analyze_function(function_oid);
@@ -205,6 +210,7 @@ class SettingCollector {
     const List* support_oids = call_postgres([&] { return list_support_functions(function_oid); });
     foreach_oid(support_oid, support_oids) add_function(support_oid);
     if (analyze_function(function_oid).volatility != volatility_) return;
+    add_type(as<FormData_pg_proc>(GETSTRUCT(tuple))->prorettype);
     const std::string_view language = call_postgres(
         [&] { return get_language_name(as<FormData_pg_proc>(GETSTRUCT(tuple))->prolang, false); });
     if (const char* stored_tree = read_text(Anum_pg_proc_prosqlbody)) {
@@ -270,6 +276,8 @@ class SettingCollector {
     if (token.code != kIdentifier) return;
     const List* oids = call_postgres([&] { return list_named_objects(RELNAMENSP, token.text); });
     foreach_oid(relation_oid, oids) add_relation(relation_oid);
+    oids = call_postgres([&] { return list_named_objects(TYPENAMENSP, token.text); });
+    foreach_oid(type_oid, oids) add_type(type_oid);
   }
 
   void add_operator(const std::string& name) {
