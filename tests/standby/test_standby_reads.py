@@ -306,6 +306,9 @@ def test_stalled_standby_uses_no_old_catalog_entry(hosts):
         "SELECT quote_literal(255)",
         "SELECT number::text FROM generate_series(255, 255) number",
         "SELECT 255::text, pg_backend_pid()",
+        "SELECT pid::text FROM pg_stat_activity",
+        "SELECT 'pid '::text || pg_backend_pid()",
+        "SELECT length(current_setting('data_directory'))::text",
     ],
 )
 def test_stalled_standby_ignores_no_new_cast(hosts, reader, query):
@@ -352,13 +355,13 @@ def test_role_that_is_set_beside_an_exported_snapshot_is_checked_later(hosts, re
 
 def test_stalled_standby_answers_status_queries(hosts, reader):
     queries = [
-        "SELECT now() - pg_last_xact_replay_timestamp(), pg_last_wal_replay_lsn()::text",
+        "SELECT now() - pg_last_xact_replay_timestamp(), pg_last_wal_replay_lsn()",
         "SELECT relation::regclass, pg_blocking_pids(pid) FROM pg_locks",
         "SELECT * FROM pg_stat_activity JOIN pg_roles ON oid = usesysid",
         "SELECT * FROM pg_stat_wal_receiver, pg_stat_database_conflicts, pg_stat_recovery_prefetch",
         "SELECT version(), current_setting('port'), count(*) FROM pg_settings",
         "SELECT set_config('search_path', 'public', false)",
-        "SELECT current_setting('port')::int, pg_is_in_recovery()::text",
+        "SELECT concat(pg_last_wal_replay_lsn()), pg_is_in_recovery()::text",
         "SET ROLE NONE",
         "TABLE pg_replication_slots",
         "TABLE mpp.standby",

@@ -44,10 +44,6 @@ struct Sources {
   const Query* top_query = nullptr;
   bool has_status_function = false;
   bool has_shared_catalog = false;
-  // current_setting(), or a volatile function such as pg_last_wal_replay_lsn().
-  bool has_server_value = false;
-  // See is_replaceable_conversion().
-  bool has_replaceable_conversion = false;
 };
 
 bool has_prefix(std::string_view name, std::span<const std::string_view> prefixes) {
@@ -77,8 +73,6 @@ bool may_read_catalog(Oid function_oid, void* context) {
   }
   if (!is_builtin) return true;
   const Volatility volatility = call_cpp([&] { return analyze_function(function_oid).volatility; });
-  sources.has_server_value |=
-      name == "current_setting" || (name.starts_with("pg_") && volatility == Volatility::kVolatile);
   // is_monitoring_function() decides about the volatile ones.
   if (volatility != Volatility::kStable) return false;
   Oid* argument_types = nullptr;
@@ -152,19 +146,6 @@ bool is_replaceable_conversion(Node* node) {
          check_functions_in_node(node, is_text_casting_function, nullptr);
 }
 
-bool is_mutable_function(Oid function_oid, void* /*context*/) {
-  return call_cpp([&] { return analyze_function(function_oid).is_mutable(); }) &&
-         !is_text_casting_function(function_oid, nullptr);
-}
-
-// Returns false if the value of `node` follows from constants.
-bool has_variable_input(Node* node, void* context) {
-  return node != nullptr && (IsA(node, Var) || IsA(node, Aggref) || IsA(node, SubLink) ||
-                             IsA(node, CaseTestExpr) || IsA(node, SQLValueFunction) ||
-                             check_functions_in_node(node, is_mutable_function, context) ||
-                             expression_tree_walker_impl(node, has_variable_input, context));
-}
-
 // Returns the value that the query's condition requires of `name`, or else `name`. A worker of
 // pg_dump runs "SELECT set_config(name, ...) FROM pg_settings WHERE name = ..." while its leader
 // may block the replay.
@@ -188,13 +169,9 @@ bool may_assign_catalog_setting(Node* node, const Query& query) {
 
 bool find_catalog_use(Node* node, void* context) {
   if (node == nullptr) return false;
-  if (names_user_object(node) ||
+  if (names_user_object(node) || is_replaceable_conversion(node) ||
       may_assign_catalog_setting(node, *static_cast<Sources*>(context)->top_query))
     return true;
-  if (is_replaceable_conversion(node)) {
-    if (!has_variable_input(node, nullptr)) return true;
-    static_cast<Sources*>(context)->has_replaceable_conversion = true;
-  }
   switch (nodeTag(node)) {
     case T_Query:
       return query_tree_walker_impl(castNode(Query, node), find_catalog_use, context,
@@ -229,9 +206,7 @@ bool find_catalog_use(Node* node, void* context) {
 bool is_catalog_independent(Query* query) {
   Sources sources{query};
   if (find_catalog_use(reinterpret_cast<Node*>(query), &sources)) return false;
-  if (sources.has_status_function) return true;
-  return !sources.has_shared_catalog &&
-         (sources.has_server_value || !sources.has_replaceable_conversion);
+  return sources.has_status_function || !sources.has_shared_catalog;
 }
 
 bool is_catalog_setting(const char* name) {

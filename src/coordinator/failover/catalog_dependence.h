@@ -13,7 +13,7 @@ namespace mpp {
 
 // Returns whether `query` uses only objects of PostgreSQL and pg_mpp, and calls no function that
 // reads the catalog. It may join shared catalogs to a status function. Other tables are ignored.
-// It may use a conversion that CREATE CAST can replace only for values that describe this server.
+// It must not use a conversion that CREATE CAST can replace.
 bool is_catalog_independent(Query* query);
 
 // Returns whether PostgreSQL looks up a new value of the setting in the catalog.
