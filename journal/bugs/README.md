@@ -72,6 +72,7 @@ others, are the [known issues](../../docs/known-issues.md).
 - [detach-standby returned before the coordinator served](detachment_returns_before_serving.md)
 - [SELECT DISTINCT with ORDER BY fails for citext and ltree](distinct_order_of_citext.md)
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
+- [A domain constraint uses the old value of a setting](domain_check_uses_old_setting.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [A dump with two wide values in a row did not restore](dump_long_line.md)
 - [A duplicate key was described with another role's privileges](duplicate_key_detail_role.md)
