@@ -40,6 +40,8 @@ find_package(OpenSSL REQUIRED)
 find_package(re2 REQUIRED)
 find_package(roaring REQUIRED)
 find_package(Threads REQUIRED)
+# re2 caches a check that adds -pthread from the second configuration on, which rebuilds every file.
+set_property(TARGET Threads::Threads PROPERTY INTERFACE_COMPILE_OPTIONS "")
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(LIBPQ REQUIRED IMPORTED_TARGET libpq)
