@@ -151,13 +151,27 @@ def test_xml_expression_follows_a_changed_setting(orders):
 
 @pytest.mark.parametrize(
     "expression",
-    ["cost::affordable", "cost::approved", "cast_cost(cost)", "return_cost(cost)"],
+    [
+        "cost::affordable",
+        "cost::approved",
+        "cast_cost(cost)",
+        "return_cost(cost)",
+        "pass_cost(cost)",
+        "(concat('{', cost, '}')::affordable[])[1]",
+        "(concat('(', cost, ')')::purchase).cost",
+        "(jsonb_populate_record(NULL::purchase, jsonb_build_object('cost', cost))).cost",
+        "JSON_VALUE(to_jsonb(cost), '$' RETURNING affordable ERROR ON ERROR)",
+    ],
 )
 @pytest.mark.parametrize("is_cursor", [False, True])
 def test_domain_constraint_follows_a_changed_setting(orders, expression, is_cursor):
     orders.execute(
         f"""CREATE DOMAIN affordable AS int CHECK (VALUE < {BUDGET});
             CREATE DOMAIN approved AS int CHECK (VALUE < get_budget());
+            CREATE TYPE purchase AS (cost affordable);
+            CREATE FUNCTION accept_cost(affordable) RETURNS int IMMUTABLE RETURN $1;
+            CREATE FUNCTION pass_cost(int) RETURNS int STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN accept_cost($1); END';
             CREATE FUNCTION cast_cost(int) RETURNS int STABLE LANGUAGE plpgsql
                 AS 'BEGIN RETURN $1::affordable; END';
             CREATE FUNCTION return_cost(int) RETURNS affordable STABLE LANGUAGE plpgsql

@@ -149,6 +149,10 @@ class SettingCollector {
   void add_node(Node* node) {
     if (IsA(node, CoerceToDomain)) return add_type(as<CoerceToDomain>(node)->resulttype);
     const FunctionProperties properties = analyze_node(node);
+    if (IsA(node, CoerceViaIO) || IsA(node, JsonExpr) ||
+        (IsA(node, FuncExpr) && properties.is_mutable())) {
+      add_type(exprType(node));
+    }
     if (!properties.is_user_defined) return add_properties(properties);
     visit_node_functions(node, [&](Oid function_oid) { add_function(function_oid); });
   }
@@ -179,7 +183,9 @@ class SettingCollector {
     if (is_in_body_ && properties.effect == Effect::kAny) add_unknown_code();
   }
 
-  void add_type(Oid type_oid) { add_tree(list_domain_checks(type_oid)); }
+  void add_type(Oid type_oid) {
+    if (visited_type_oids_.insert(type_oid).second) add_tree(list_nested_domain_checks(type_oid));
+  }
 
   void add_function(Oid function_oid) {
     if (function_oid == InvalidOid) return;
@@ -209,10 +215,15 @@ class SettingCollector {
     }
     const List* support_oids = call_postgres([&] { return list_support_functions(function_oid); });
     foreach_oid(support_oid, support_oids) add_function(support_oid);
+    // The source text of a caller has no token for the casts of the arguments.
+    const auto* function = as<FormData_pg_proc>(GETSTRUCT(tuple));
+    for (const Oid type_oid : std::span(&function->proargtypes.values[0], function->pronargs)) {
+      add_type(type_oid);
+    }
     if (analyze_function(function_oid).volatility != volatility_) return;
-    add_type(as<FormData_pg_proc>(GETSTRUCT(tuple))->prorettype);
-    const std::string_view language = call_postgres(
-        [&] { return get_language_name(as<FormData_pg_proc>(GETSTRUCT(tuple))->prolang, false); });
+    add_type(function->prorettype);
+    const std::string_view language =
+        call_postgres([&] { return get_language_name(function->prolang, false); });
     if (const char* stored_tree = read_text(Anum_pg_proc_prosqlbody)) {
       visit_descendants(call_postgres([&] { return stringToNode(stored_tree); }),
                         [&](Node* node, Index) {
@@ -339,6 +350,7 @@ class SettingCollector {
   const Volatility volatility_;
   SettingSet settings_;
   absl::flat_hash_set<Oid> visited_function_oids_;
+  absl::flat_hash_set<Oid> visited_type_oids_;
   std::vector<Oid> pending_function_oids_;
   bool is_in_body_ = false;
   bool has_implicit_calls_ = false;
