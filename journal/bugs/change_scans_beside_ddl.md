@@ -1,4 +1,4 @@
-# Change scans missed DDL that followed their analysis or planning
+# Change scans missed DDL that followed their snapshot, analysis or planning
 
 ## Cached statements
 
@@ -21,7 +21,18 @@ its planning and its snapshot was never reported. With `EXECUTE`, which takes it
 **Fix.** Both raise 40001. A scan checks that it covers the partitions in its statement's snapshot, and `mpp.create_snapshot`
 makes its opposite check at every isolation level.
 
-## Open
+## Later domain constraints
 
-`ALTER DOMAIN` validates only current rows, and PostgreSQL does not check a value that already has the domain's type. A restored
-row can therefore violate a newer constraint. Checking in the scan would instead stop every consumer that only needs to see the deletion.
+**Symptom.** A restored row violated a domain constraint that was added after its deletion.
+
+**Cause.** `ALTER DOMAIN` validates only current rows, and PostgreSQL does not check a value that already has the domain's type.
+
+| Option | Result |
+|---|---|
+| Check each value in the scan | Not built: each scan path would need checks of nested values |
+| Raise 55000 if the snapshot lists the constraint's `xmin` as unfinished | Rejected: retained snapshots list no subtransactions |
+| Raise 55000 unless the constraint's `xmin` precedes the snapshot's `xmin` | Chosen |
+
+The check also refuses valid rows, and a snapshot that was created while a writer older than the constraint was open.
+It reads the raw `xmin`, because a frozen catalog row can be newer than a retained snapshot. After 2^32 transactions, an old
+constraint can therefore appear new until the consumer takes its next snapshot.

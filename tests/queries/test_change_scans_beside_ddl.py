@@ -98,14 +98,57 @@ def test_temporary_child_of_another_session_is_ignored(connection, connect, push
         assert connection.execute(query).fetchall() == [(-1,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="ALTER DOMAIN checks no deleted row"
+RESTORE_STOCK = "INSERT INTO stock SELECT (data).* FROM mpp.get_changes(NULL::stock, 'next')"
+
+
+@pytest.mark.parametrize(
+    ("value", "alteration"),
+    [
+        ("0::quantity", "ADD CHECK (VALUE > 0)"),
+        ("NULL::quantity", "SET NOT NULL"),
+        ("0::derived", "ADD CHECK (VALUE > 0)"),
+        ("'{0}'::quantity[]", "ADD CHECK (VALUE > 0) NOT VALID"),
+        ("'(0)'::item", "ADD CHECK (VALUE > 0) NOT VALID"),
+        ("'{[0,1]}'::quantity_multirange", "ADD CHECK (VALUE > 0) NOT VALID"),
+    ],
 )
-def test_restored_row_satisfies_a_later_domain_constraint(connection):
-    connection.execute("CREATE DOMAIN quantity AS int; CREATE TABLE stock AS SELECT 0::quantity")
+def test_restored_row_satisfies_a_later_domain_constraint(connection, value, alteration):
+    connection.execute(f"""
+        CREATE DOMAIN quantity AS int;
+        CREATE DOMAIN derived AS quantity;
+        CREATE TYPE item AS (amount quantity);
+        CREATE TYPE quantity_range AS RANGE (subtype = quantity);
+        CREATE TABLE stock AS SELECT 1 AS id, {value}""")
     connection.execute("SELECT mpp.create_snapshot('next')")
-    connection.execute("DELETE FROM stock; ALTER DOMAIN quantity ADD CHECK (VALUE > 0)")
+    connection.execute(f"DELETE FROM stock; ALTER DOMAIN quantity {alteration}")
+    connection.execute("VACUUM FREEZE pg_constraint")
+    for pushdown in ("on", "off"):
+        connection.execute(f"SET mpp.enable_query_pushdown = {pushdown}")
+        for suffix in ("", " WITH ORDINALITY"):
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match='Domain "quantity"'):
+                connection.execute(RESTORE_STOCK + suffix)
+
+
+def test_domain_constraint_of_a_concurrent_subtransaction_is_detected(connection, connect):
+    connection.execute("CREATE DOMAIN quantity AS int; CREATE TABLE stock AS SELECT 0::quantity")
+    writer = connect()
+    writer.execute("BEGIN; DELETE FROM stock; SAVEPOINT deleted")
+    writer.execute("ALTER DOMAIN quantity ADD CHECK (VALUE > 0)")
+    # This commit advances the snapshot's xmax beyond the subtransaction's id.
+    connection.execute("DELETE FROM staged")
+    connection.execute("SELECT mpp.create_snapshot('next')")
+    writer.execute("COMMIT")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match='Domain "quantity"'):
+        connection.execute(RESTORE_STOCK)
+
+
+def test_row_is_restored_under_an_older_domain_constraint(connection):
+    connection.execute("""
+        CREATE DOMAIN quantity AS int NOT NULL CHECK (VALUE > 0);
+        CREATE TABLE stock AS SELECT 1::quantity""")
+    connection.execute("SELECT mpp.create_snapshot('next')")
+    connection.execute("DELETE FROM stock; CREATE DOMAIN unrelated AS int CHECK (VALUE > 1)")
+    connection.execute(RESTORE_STOCK)
+    assert connection.execute("TABLE stock").fetchall() == [(1,)]
     with pytest.raises(errors.CheckViolation):
-        connection.execute(
-            "INSERT INTO stock SELECT (data).* FROM mpp.get_changes(NULL::stock, 'next')"
-        )
+        connection.execute("INSERT INTO stock VALUES (0)")

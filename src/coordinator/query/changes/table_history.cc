@@ -8,11 +8,17 @@
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
+#include "access/table.h"
+#include "access/transam.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_constraint.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_type.h"
+#include "miscadmin.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rls.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -78,6 +84,45 @@ void check_visible_members_are_scanned(Oid table_oid, const absl::flat_hash_set<
   }
 }
 
+// C-style code. Returns whether `domain_oid` has a pg_constraint row of `first_gxid` or a later id.
+bool has_constraint_since(Oid domain_oid, Gxid first_gxid) {
+  Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_constraint_contypid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(domain_oid));
+  SysScanDesc scan = systable_beginscan(catalog, ConstraintTypidIndexId, true, nullptr, 1, &key);
+  bool is_found = false;
+  while (HeapTuple tuple = systable_getnext(scan)) {
+    // A retained snapshot does not prevent freezing, which preserves only the raw xmin.
+    const Gxid next_gxid = U64FromFullTransactionId(ReadNextFullTransactionId());
+    const uint32 age = static_cast<uint32>(next_gxid) - HeapTupleHeaderGetRawXmin(tuple->t_data);
+    is_found |= first_gxid + age <= next_gxid;
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return is_found;
+}
+
+// C-style code. Returns the name of such a domain that `type_oid` is or contains, or nullptr.
+const char* find_domain_constrained_since(Oid type_oid, Gxid first_gxid) {
+  if (type_oid < FirstNormalObjectId) return nullptr;
+  check_stack_depth();
+  HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type_oid));
+  if (tuple == nullptr) return nullptr;
+  const auto* type = static_cast<Form_pg_type>(GETSTRUCT(tuple));
+  if (type->typtype == TYPTYPE_DOMAIN && has_constraint_since(type_oid, first_gxid))
+    return NameStr(type->typname);
+  for (const Oid component_oid : {type->typbasetype, type->typelem, get_range_subtype(type_oid),
+                                  get_multirange_range(type_oid)}) {
+    if (const char* name = find_domain_constrained_since(component_oid, first_gxid)) return name;
+  }
+  for (AttrNumber number = 1; get_attname(type->typrelid, number, true) != nullptr; ++number) {
+    const Oid field_type_oid = get_atttype(type->typrelid, number);
+    if (const char* name = find_domain_constrained_since(field_type_oid, first_gxid)) return name;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 List* list_table_members(Oid table_oid) {
@@ -134,6 +179,17 @@ TableHistory::TableHistory(ChangeRequest request, const List* member_oids, Snaps
     check_members_remain(to_member_oids_, scanned_oids, *request_.to_snapshot);
   }
   check_members_remain(from_member_oids_, to_member_oids_, request_.from_snapshot);
+  // ALTER DOMAIN validates no deleted row. The bound is the snapshot's xmin, because a constraint
+  // may have the id of a subtransaction, which running_gxids omits.
+  const char* domain_name = call_postgres([&] {
+    return find_domain_constrained_since(get_rel_type_id(request_.table_oid),
+                                         from_snapshot_.get_xmin());
+  });
+  if (domain_name != nullptr) {
+    throw_missing_history(
+        fmt::format(R"(Domain "{}" has a constraint that may be newer than snapshot "{}".)",
+                    domain_name, request_.from_snapshot));
+  }
   if (!to_snapshot_) check_visible_members_are_scanned(request_.table_oid, scanned_oids, reader);
 }
 
