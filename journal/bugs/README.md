@@ -31,7 +31,7 @@ others, are the [known issues](../../docs/known-issues.md).
 - [Cancelled regular expression searches accumulated on a node](cancelled_searches_accumulate.md)
 - [A cascade after a rewrite deleted a later row](cascade_after_own_rewrite.md)
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
-- [Change scans missed DDL that followed their analysis or planning](change_scans_beside_ddl.md)
+- [Change scans missed DDL that followed their snapshot, analysis or planning](change_scans_beside_ddl.md)
 - [A database without connections failed the start of a promoted standby](closed_database_blocks_restore.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
 - [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)
