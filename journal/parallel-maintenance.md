@@ -57,6 +57,10 @@ The servers were not pinned, so a load with 1 thread used about 2 cores.
 - With shared origins, a merge of a million rows of two integers by a random key gives 8.2 bytes a row instead of 10.7, and the
   shipments take 40.7 instead of 41.1. The format is unchanged.
 
+A later series on an idle machine is in [the manual](../docs/performance.md#large-nodes). It confirmed the gains of VACUUM,
+CREATE TABLE AS and UPDATE, but not that of COPY, whose medians were 13% slower than in 0.2.1 on one core and 18% on 16.
+The cause has not been found.
+
 ## Remaining
 
 - Measure the speedups, and the commit p99 beside merges and transfers, on an idle machine.
