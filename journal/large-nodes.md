@@ -30,6 +30,19 @@ reconciled and 12 sampled reports equalled DuckDB's. Such short runs differ by u
 The executors then use 23 of the 24 cores. Unpacking, filtering and dictionary lookups lead the profile, and no lock
 or kernel function is among its first 23 entries.
 
+### One-core nodes
+
+8 nodes with mirrors, the coordinator and the driver shared 8 cores, with 80 million rows. Runs measured 20 s after 10 s of
+warmup, with checked answers. Rates are thousands of reports an hour.
+
+| Series | 0.2.1 | 0.3.0 | 0.3.0 with 100 snapshots, created during the warmup |
+|---|---|---|---|
+| Only 0.3.0 ran on a copy of the directory, which also got twice the writes | 450; 480; 488 | 436; 399; 433 | 428; 411; 425 |
+| Both on copies, with equal writes; the first run is a warmup | (457); 443; 503; 464; 407 | (417); 451; 449; 481; 488 | |
+
+The first series looked like a regression of 10%. Profiles of both releases at 40 million rows showed no function whose share had
+grown by more than 0.2 points, and the second series did not repeat the gap. Its cause is unknown.
+
 ## Options
 
 **Tasks.** A prototype chose the count from the queue length when a pipeline started, so a long pipeline kept few tasks

@@ -16,3 +16,6 @@ The first run had empty caches for the sanitizers, clang-tidy and the earlier re
 It took 38 minutes, and no test failed from the load. Its critical path was the build of the earlier releases. `nice` does
 not rank a compiler against the servers where the kernel schedules each session as a group, because every PostgreSQL process
 is a session. That run also showed that CMake's second run added `-pthread` to every command, which invalidated both caches.
+
+Alone on the machine, in a fresh clone with mostly warm caches, `.ci/run` took 16 min 7 s. The sanitized suite is the critical
+path, with 95 s for its build and 767 s for its tests; the plain suite took 628 s. A run with empty caches was not timed alone.
