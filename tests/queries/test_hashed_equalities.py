@@ -72,6 +72,19 @@ def test_join_of_names_uses_their_collation(oracle, signup_type):
     assert oracle.assert_same_result(STATEMENTS[0]) == [("149",)]
 
 
+@pytest.mark.parametrize("key", ["ARRAY[{}::name COLLATE ignore_case]", "ROW({})::login"])
+def test_nested_names_use_their_collation(oracle, key):
+    oracle.execute(f"{CREATE_COLLATION}; CREATE TYPE login AS (value name COLLATE ignore_case)")
+    oracle.execute(make_tables(key.format("('user' || n)"), key.format("('USER' || n)")))
+    # PostgreSQL's own hash tables of names miss these rows.
+    oracle.execute("SET enable_hashjoin = off; SET enable_hashagg = off; SET enable_memoize = off")
+    assert oracle.assert_same_result(STATEMENTS[0]) == [("149",)]
+    keys = "(SELECT key FROM accounts UNION ALL SELECT key FROM signups)"
+    oracle.assert_same_result(f"SELECT count(*) FROM {keys} GROUP BY key")
+    oracle.assert_same_result(f"SELECT count(DISTINCT key) FROM {keys}")
+    oracle.assert_same_result(f"SELECT count(*) OVER (PARTITION BY key) FROM {keys}")
+
+
 def test_date_beyond_the_timestamps_can_be_joined_with_them(oracle):
     oracle.execute(make_tables("date '2024-01-01' + n", "(date '2024-01-01' + n)::timestamp"))
     oracle.execute("INSERT INTO accounts VALUES (0, 0, '500000-01-01')")

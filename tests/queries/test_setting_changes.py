@@ -21,6 +21,10 @@ def orders(oracle):
             AS 'BEGIN RETURN "Spend"(); END';
         CREATE FUNCTION spend_all() RETURNS int LANGUAGE plpgsql
             AS 'BEGIN /* all */ SET app.budget = 0; RETURN 0; END';
+        CREATE FUNCTION spend_dynamically() RETURNS int LANGUAGE plpgsql
+            AS $$BEGIN EXECUTE 'SELECT "Spend"()'; RETURN 0; END$$;
+        CREATE FUNCTION spend_all_dynamically() RETURNS int LANGUAGE plpgsql
+            AS $$BEGIN EXECUTE '/* all */ SET app.budget=0'; RETURN 0; END$$;
         CREATE FUNCTION spend_for_row() RETURNS trigger LANGUAGE plpgsql
             AS $$BEGIN EXECUTE 'SET app.budget = ' || {BUDGET} - 1; RETURN NEW; END$$;
         CREATE FUNCTION get_budget() RETURNS int STABLE LANGUAGE plpgsql
@@ -45,6 +49,8 @@ def test_expression_follows_a_setting_that_its_statement_changes(orders):
         f"""SELECT {SPEND}, (SELECT count(*) + o.cost FROM orders {condition})
             FROM orders o LIMIT 20""",
         f"SELECT spend_indirectly() FROM orders {condition}",
+        f"SELECT spend_dynamically() FROM orders {condition}",
+        f"SELECT spend_all_dynamically() FROM orders {condition}",
         f"UPDATE orders SET cost = spend_all() {condition}",
         f"UPDATE orders SET cost = {SPEND} {condition} AND id NOT IN (TABLE payments)",
         f"UPDATE orders SET cost = 1 {condition} RETURNING {SPEND}",
@@ -161,6 +167,8 @@ def test_xml_expression_follows_a_changed_setting(orders):
         "(concat('(', cost, ')')::purchase).cost",
         "(jsonb_populate_record(NULL::purchase, jsonb_build_object('cost', cost))).cost",
         "JSON_VALUE(to_jsonb(cost), '$' RETURNING affordable ERROR ON ERROR)",
+        "read_record_cost(to_jsonb(orders))",
+        "read_table_cost(to_jsonb(orders))",
     ],
 )
 @pytest.mark.parametrize("is_cursor", [False, True])
@@ -174,6 +182,10 @@ def test_domain_constraint_follows_a_changed_setting(orders, expression, is_curs
                 AS 'BEGIN RETURN accept_cost($1); END';
             CREATE FUNCTION cast_cost(int) RETURNS int STABLE LANGUAGE plpgsql
                 AS 'BEGIN RETURN $1::affordable; END';
+            CREATE FUNCTION read_record_cost(jsonb) RETURNS int STABLE
+                RETURN (SELECT cost + 0 FROM jsonb_to_record($1) AS fields (cost affordable));
+            CREATE FUNCTION read_table_cost(jsonb) RETURNS int STABLE RETURN (
+                SELECT cost + 0 FROM JSON_TABLE($1, '$' COLUMNS (cost affordable ERROR ON ERROR)));
             CREATE FUNCTION return_cost(int) RETURNS affordable STABLE LANGUAGE plpgsql
                 AS 'BEGIN RETURN $1; END';
             SET app.budget = 10"""
@@ -187,3 +199,16 @@ def test_domain_constraint_follows_a_changed_setting(orders, expression, is_curs
     with pytest.raises(psycopg.Error) as error:
         orders.mpp.execute(statement if is_cursor else f"{statement} LIMIT 20")
     assert error.value.sqlstate == ("55000" if is_cursor else "23514")
+
+
+def test_record_validation_follows_a_changed_setting(orders):
+    orders.execute(
+        f"""CREATE DOMAIN affordable AS int CHECK (VALUE < {BUDGET});
+            CREATE TYPE purchase AS (cost affordable);
+            SET app.budget = 10"""
+    )
+    rows = orders.assert_same_result(
+        f"""SELECT {SPEND} FROM orders
+            WHERE jsonb_populate_record_valid(NULL::purchase, to_jsonb(orders)) LIMIT 20"""
+    )
+    assert len(rows) == 10

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
@@ -19,6 +20,7 @@ extern "C" {
 #include "catalog/pg_cast.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_type_d.h"
 #include "common/keywords.h"
 #include "parser/scanner.h"
 #include "utils/builtins.h"
@@ -149,10 +151,7 @@ class SettingCollector {
   void add_node(Node* node) {
     if (IsA(node, CoerceToDomain)) return add_type(as<CoerceToDomain>(node)->resulttype);
     const FunctionProperties properties = analyze_node(node);
-    if (IsA(node, CoerceViaIO) || IsA(node, JsonExpr) ||
-        (IsA(node, FuncExpr) && properties.is_mutable())) {
-      add_type(exprType(node));
-    }
+    if (!IsA(node, FuncExpr) || properties.is_mutable()) add_constructed_types(node);
     if (!properties.is_user_defined) return add_properties(properties);
     visit_node_functions(node, [&](Oid function_oid) { add_function(function_oid); });
   }
@@ -185,6 +184,24 @@ class SettingCollector {
 
   void add_type(Oid type_oid) {
     if (visited_type_oids_.insert(type_oid).second) add_tree(list_nested_domain_checks(type_oid));
+  }
+
+  // Adds the types whose values `node` may construct, which checks the constraints of domains.
+  void add_constructed_types(Node* node) {
+    if (IsA(node, CoerceViaIO) || IsA(node, JsonExpr) || IsA(node, FuncExpr))
+      add_type(exprType(node));
+    if (IsA(node, RangeTblFunction)) {
+      foreach_oid(type_oid, as<RangeTblFunction>(node)->funccoltypes) add_type(type_oid);
+    } else if (IsA(node, TableFunc)) {
+      foreach_oid(type_oid, as<TableFunc>(node)->coltypes) add_type(type_oid);
+    } else if (IsA(node, FuncExpr) && as<FuncExpr>(node)->args != NIL) {
+      const Oid type_oid = exprType(as_node(linitial(as<FuncExpr>(node)->args)));
+      const bool is_template =
+          absl::StrContains(get_builtin_symbol(as<FuncExpr>(node)->funcid), "_populate_record");
+      if (is_template) add_type(type_oid);
+      // An input function receives its type as a value, and so does an anonymous record.
+      if (type_oid == (is_template ? RECORDOID : CSTRINGOID)) add_unknown_code();
+    }
   }
 
   void add_function(Oid function_oid) {
@@ -306,9 +323,11 @@ class SettingCollector {
     }
   }
 
-  // `text` may be only the start of an argument of EXECUTE, which the lexer would refuse.
+  // `text` may be only the start of an argument of EXECUTE, which the lexer would refuse, so it is
+  // also split into words.
   void add_dynamic_command(std::string_view text) {
     if (text.find_first_of(" \t\n") == text.npos) return;
+    add_tokens(split_tokens(std::string(text).c_str()));
     const std::string commands = absl::AsciiStrToLower(absl::StrReplaceAll(text, {{";", " ; "}}));
     std::vector<Token> words = {{';', ";"}};
     for (const std::string_view word :

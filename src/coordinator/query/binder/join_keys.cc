@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/query/analysis/nested_types.h"
 #include "coordinator/query/binder/function_shippability.h"
 
 extern "C" {
@@ -63,6 +64,9 @@ List* make_hash_calls(const OpExpr& equality) {
       lookup_type_cache(type_oid, TYPECACHE_HASH_PROC)->hash_proc == InvalidOid) {
     return NIL;
   }
+  // hashname() ignores a nondeterministic collation, but the equality of names does not. Only a
+  // direct call can be replaced by hashtext().
+  if (type_oid != NAMEOID && list_member_oid(list_nested_types(type_oid), NAMEOID)) return NIL;
   const auto make_call = [&](Oid function_oid, Oid result_type_oid, Node* argument) {
     return as_node(makeFuncExpr(function_oid, result_type_oid, lappend(NIL, argument),
                                 get_typcollation(result_type_oid), equality.inputcollid,
@@ -71,7 +75,6 @@ List* make_hash_calls(const OpExpr& equality) {
   List* keys = NIL;
   foreach_ptr(Node, operand, equality.args) {
     const Oid function_oid = function_oids[foreach_current_index(operand)];
-    // hashname() ignores a nondeterministic collation, but the equality of names does not.
     keys =
         lappend(keys, function_oid == F_HASHNAME
                           ? make_call(F_HASHTEXT, INT4OID, make_call(F_TEXT_NAME, TEXTOID, operand))

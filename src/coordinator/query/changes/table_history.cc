@@ -3,6 +3,7 @@
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
+#include "coordinator/query/analysis/nested_types.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -15,6 +16,7 @@ extern "C" {
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
 #include "miscadmin.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rls.h"
@@ -105,20 +107,11 @@ bool has_constraint_since(Oid domain_oid, Gxid first_gxid) {
 
 // C-style code. Returns the name of such a domain that `type_oid` is or contains, or nullptr.
 const char* find_domain_constrained_since(Oid type_oid, Gxid first_gxid) {
-  if (type_oid < FirstNormalObjectId) return nullptr;
-  check_stack_depth();
-  HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type_oid));
-  if (tuple == nullptr) return nullptr;
-  const auto* type = static_cast<Form_pg_type>(GETSTRUCT(tuple));
-  if (type->typtype == TYPTYPE_DOMAIN && has_constraint_since(type_oid, first_gxid))
-    return NameStr(type->typname);
-  for (const Oid component_oid : {type->typbasetype, type->typelem, get_range_subtype(type_oid),
-                                  get_multirange_range(type_oid)}) {
-    if (const char* name = find_domain_constrained_since(component_oid, first_gxid)) return name;
-  }
-  for (AttrNumber number = 1; get_attname(type->typrelid, number, true) != nullptr; ++number) {
-    const Oid field_type_oid = get_atttype(type->typrelid, number);
-    if (const char* name = find_domain_constrained_since(field_type_oid, first_gxid)) return name;
+  foreach_oid(oid, list_nested_types(type_oid)) {
+    if (oid >= FirstNormalObjectId && get_typtype(oid) == TYPTYPE_DOMAIN &&
+        has_constraint_since(oid, first_gxid)) {
+      return format_type_be(oid);
+    }
   }
   return nullptr;
 }
