@@ -18,6 +18,7 @@ from bench.aging import AgingOptions, compare_aging
 from bench.comparison import ComparisonOptions, compare_latency, compare_throughput
 from bench.csv_load import CsvLoadOptions, compare_csv_load
 from bench.demo import run_demo
+from bench.derived_tables import LEVEL_FILES, replace_derived_tables
 from bench.growth import KEY_EXPRESSIONS, GrowthOptions, measure_growth
 from bench.key_access import KeyAccessOptions, compare_key_access
 from bench.loading import DIALECTS, LoadOptions, load_warehouse
@@ -40,6 +41,8 @@ JOB_OPTIONS: list[NumberOption] = [
     ("--processes", "process_count", 1, "driver processes for the analysts"),
     ("--samples", "sample_count", 1, "reports to replay on the reference"),
     ("--audit-interval", "audit_interval", 0.01, "seconds between checks of the totals"),
+    ("--verify-interval", "verification_interval", 0.01, "seconds between checks of views"),
+    ("--base-table-share", "base_table_share", 0.0, "share of reports without copies and views"),
     ("--loads-per-hour", "loads_per_hour", 0.0, "COPY batches"),
     ("--load-rows", "load_row_count", 1, "mean rows in a COPY batch"),
     ("--corrections-per-second", "corrections_per_second", 0.0, "two-shipment corrections"),
@@ -118,6 +121,11 @@ def make_parser() -> argparse.ArgumentParser:
     load = add_command(commands, "load", load_warehouse, LoadOptions, LOAD_OPTIONS)
     load.add_argument("--dialect", choices=DIALECTS, default=DIALECTS[0])
     load.add_argument("--node-generator", help="path of jarrow_generate on the data nodes")
+    derive = commands.add_parser("derive", help=replace_derived_tables.__doc__)
+    derive.set_defaults(run=replace_derived_tables)
+    derive.add_argument("target")
+    derive.add_argument("level", choices=LEVEL_FILES)
+    derive.add_argument("--workload", choices=WORKLOADS, default=WORKLOADS[0])
     add_command(commands, "latency", compare_latency, ComparisonOptions, COMPARISON_OPTIONS)
     add_command(commands, "throughput", compare_throughput, ComparisonOptions, COMPARISON_OPTIONS)
     add_command(commands, "main-job", run_main_job, JobOptions, JOB_OPTIONS)

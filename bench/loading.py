@@ -142,7 +142,7 @@ def load_warehouse(options: LoadOptions) -> None:
     start_time = time.perf_counter()
     with open_connection(options.target) as connection:
         for table, statements in translate_schema(dialect, options.workload):
-            for statement in [f"DROP TABLE IF EXISTS {table}", *statements]:
+            for statement in [f"DROP TABLE IF EXISTS {table} CASCADE", *statements]:
                 connection.execute(statement)
             copy_table(options, table)
             connection.execute(f"ANALYZE {table}")

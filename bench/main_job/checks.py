@@ -41,6 +41,12 @@ def check_totals(history: History) -> Iterator[str]:
             yield f"the totals after {len(changes)} writes are {audit.rows}, expected {expected}"
 
 
+def check_rewrites(history: History) -> Iterator[str]:
+    for check in history.rewrite_checks:
+        if not check.is_equal:
+            yield f"the base tables give another answer in the same snapshot for: {check.query!r}"
+
+
 def apply_writes(options: JobOptions, reference: Any, writes: list[Write]) -> Iterator[str]:
     amounts: defaultdict[int, Decimal] = defaultdict(Decimal)
     with tempfile.NamedTemporaryFile() as csv_file:

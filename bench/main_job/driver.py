@@ -12,6 +12,7 @@ from bench.main_job import checks
 from bench.main_job.figures import MAX_PRINTED_LINE_COUNT, print_figures, print_intervals
 from bench.main_job.history import TOTALS_QUERY, History, JobOptions
 from bench.main_job.readers import Analysts, run_auditor
+from bench.main_job.rewrite_verifier import run_rewrite_verifier
 from bench.main_job.session import Session
 from bench.main_job.writers import WriteFactory
 
@@ -55,7 +56,10 @@ def run_analyst_process(
 
 def run_writer_process(factory: WriteFactory, barrier: threading.Barrier) -> History:
     schedules = factory.create_schedules()
-    clients: list[Client] = [partial(run_auditor, factory.options)]
+    clients: list[Client] = [
+        partial(run_auditor, factory.options),
+        partial(run_rewrite_verifier, factory.options),
+    ]
     for schedule in schedules:
         clients += [schedule.run_session] * schedule.session_count
     history = run_clients(factory.options, clients, barrier)
@@ -102,6 +106,7 @@ def find_violations(options: JobOptions, history: History) -> list[str]:
         *checks.check_commit_counts(history),
         *checks.check_snapshots(history),
         *checks.check_totals(history),
+        *checks.check_rewrites(history),
     ]
     if options.analyst_count > 0 and not history.report_runs:
         violations.append("no report succeeded")
@@ -130,6 +135,8 @@ def run_main_job(options: JobOptions) -> bool:
         f"The totals reconcile to the cent in {len(history.audits) - 1} snapshots;"
         f" the last has {row_count} shipments and {freight} of freight."
     )
+    if history.rewrite_checks:
+        print(f"{len(history.rewrite_checks)} reports equal those on the base tables.")
     if options.reference:
         print(f"VALID: {len(history.samples)} sampled reports equal the reference's answers")
     else:

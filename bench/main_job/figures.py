@@ -5,7 +5,7 @@ import math
 from collections import Counter
 
 from bench.database import get_percentile
-from bench.main_job.history import History, JobOptions
+from bench.main_job.history import History, JobOptions, RewriteCheck
 from bench.workload import read_reports
 
 MAX_PRINTED_LINE_COUNT = 20
@@ -60,6 +60,19 @@ def print_latencies(name: str, latencies: list[float]) -> None:
     print(f"{name:26} {len(latencies):8} {p50:10.1f} {p99:10.1f}")
 
 
+def print_derived_table_use(checks: list[RewriteCheck]) -> None:
+    for (name, tables), count in sorted(Counter((c.name, c.used_tables) for c in checks).items()):
+        print(f"{name:26} {count:8} verified with {tables or 'base tables'}")
+    share = sum(check.used_tables != "" for check in checks) / len(checks)
+    backlogs = [check.pending_row_count for check in checks]
+    middle_index = len(backlogs) // 2
+    print(
+        f"{share:.0%} of the verified reports used copies or views; the largest backlog was"
+        f" {max(backlogs[:middle_index], default=0)} rows in the first half of the run,"
+        f" and {max(backlogs[middle_index:])} in the second"
+    )
+
+
 def print_figures(options: JobOptions, history: History, start_time: float) -> None:
     window_start = start_time + options.warmup
     window_end = window_start + options.duration
@@ -74,6 +87,8 @@ def print_figures(options: JobOptions, history: History, start_time: float) -> N
         latencies = [w.get_latency() for w in writes if w.kind == kind]
         print_latencies(kind, latencies)
     print_latencies("COMMIT alone", [w.acknowledged_time - w.commit_start_time for w in writes])
+    if history.rewrite_checks:
+        print_derived_table_use(history.rewrite_checks)
     error_counts = Counter(f"{error.activity}: {error.message}" for error in history.errors)
     for message, count in error_counts.most_common(MAX_PRINTED_LINE_COUNT):
         print(f"{count} errors in {message}")

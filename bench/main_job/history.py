@@ -35,6 +35,9 @@ class JobOptions:
     excluded_reports: tuple[str, ...] = ()
     sample_count: int = 60
     audit_interval: float = 10
+    verification_interval: float = 1
+    # The share of the reports that run with mpp.enable_view_rewrite = off.
+    base_table_share: float = 0
     loads_per_hour: float = 5000
     load_row_count: int = 1000
     corrections_per_second: float = 10
@@ -93,6 +96,19 @@ class Observation:
 
 
 @dataclass(frozen=True)
+class RewriteCheck:
+    """The comparison of a report with the same query on the base tables."""
+
+    name: str
+    query: str
+    is_equal: bool
+    # The copies and views in its plan.
+    used_tables: str
+    # The largest maintenance backlog of any copy or view.
+    pending_row_count: int
+
+
+@dataclass(frozen=True)
 class ReportRun:
     name: str
     start_time: float
@@ -114,6 +130,7 @@ class History:
     report_runs: list[ReportRun] = field(default_factory=list)
     samples: list[Observation] = field(default_factory=list)
     audits: list[Observation] = field(default_factory=list)
+    rewrite_checks: list[RewriteCheck] = field(default_factory=list)
     # Committed transactions only.
     writes: list[Write] = field(default_factory=list)
     # By kind of write.
@@ -124,6 +141,7 @@ class History:
         self.report_runs += other.report_runs
         self.samples += other.samples
         self.audits += other.audits
+        self.rewrite_checks += other.rewrite_checks
         self.writes += other.writes
         self.scheduled_counts += other.scheduled_counts
         self.errors += other.errors

@@ -46,6 +46,8 @@ class Analysts:
                 if (sample_index := self._draw_sample_index()) < self._capacity:
                     self.samples[sample_index] = session.observe_query(report.name, query)
                 else:
+                    if self._generator.random() < self._options.base_table_share:
+                        query = f"SET LOCAL mpp.enable_view_rewrite = off; {query}"
                     # libpq receives all rows; converting them would only load the driver.
                     session.get_connection().execute(query)
                 run = ReportRun(report.name, report_start_time, time.monotonic())
