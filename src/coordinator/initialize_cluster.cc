@@ -16,6 +16,7 @@
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/start_positions.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/derived/activity/derived_activity.h"
 #include "postgres/resource_manager.h"
 #include "postgres/settings.h"
 
@@ -39,6 +40,7 @@ void initialize_cluster() {
   initialize_read_routing();
   initialize_snapshot_registry();
   initialize_retained_snapshots();
+  initialize_derived_activity();
   initialize_transaction_waits();
   track_server_starts();
   register_dispatcher();

@@ -1,0 +1,35 @@
+#pragma once
+
+// Counters of the derived tables of the current database, in shared memory. They are lost at a
+// restart, are not transactional, and affect only costs and schedules. Functions do not throw.
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "postgres/server.h"
+
+namespace mpp {
+
+struct DerivedActivity {
+  uint64_t use_count = 0;
+  // The inserted and deleted source rows since the base, when they were last counted.
+  std::optional<uint64_t> pending_row_count;
+  // The rows that maintenance has inserted or deleted since the last ANALYZE.
+  uint64_t unanalyzed_row_count = 0;
+  // The rows that advances have appended to a view since its last fold.
+  uint64_t unfolded_row_count = 0;
+};
+
+DerivedActivity get_derived_activity(Oid object_oid);
+// `update` runs under a lock, and must not throw. It is skipped if all entries are in use.
+void update_derived_activity(Oid object_oid, absl::FunctionRef<void(DerivedActivity&)> update);
+void record_derived_table_use(Oid object_oid);
+
+// Visits the entries of all databases. `is_obsolete` runs under a lock, and must not throw.
+void remove_derived_activity(absl::FunctionRef<bool(Oid database_oid, Oid object_oid)> is_obsolete);
+
+// Called from _PG_init.
+void initialize_derived_activity();
+
+}  // namespace mpp
