@@ -26,7 +26,7 @@ struct ShardSnapshot {
   SegmentTree segments;
   // May be null.
   std::shared_ptr<const KeyDirectories> key_directories;
-  // Identifies the rows if they are exactly the committed rows of the table, and is 0 otherwise.
+  // Identifies the rows if they are a recent committed state of the table, and is 0 otherwise.
   uint64_t content_id = 0;
   // Only in the union of several partitions: the value of kPartitionOidColumn.
   uint32_t partition_oid = 0;

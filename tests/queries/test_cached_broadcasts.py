@@ -139,6 +139,19 @@ def test_own_writes_are_seen_only_by_their_transaction(oracle, connect, connect_
     writer.assert_same_result(query)
 
 
+def test_snapshots_before_and_after_a_commit_both_read_a_copy(oracle, connect, connect_reference):
+    query = INNER_QUERY.format(1)
+    reader = Oracle(connect(), connect_reference())
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    fill_cache(reader, query)
+    oracle.execute("UPDATE accounts SET name = 'changed' WHERE id % 9 = 0")
+    assert get_caching(reader, query) == "Read"
+    fill_cache(oracle, query)
+    for session in (reader, oracle, reader):
+        assert get_caching(session, query) == "Read"
+        session.assert_same_result(query)
+
+
 def test_an_old_snapshot_does_not_read_a_newer_copy(oracle, connect, connect_reference):
     query = INNER_QUERY.format(1)
     reader = Oracle(connect(), connect_reference())

@@ -18,10 +18,12 @@ constexpr double kMinExchangeRowCount = 50'000;
 struct CacheState {
   // The fingerprint of this node's part of the dimension; 0 if unknown.
   uint64_t content_id = 0;
-  // The content id of the filter or join table that this node has, or 0.
-  uint64_t cached_content_id = 0;
+  // The content ids of the filters or join tables that this node has.
+  std::vector<uint64_t> cached_content_ids;
 
-  [[nodiscard]] bool is_hit() const { return content_id != 0 && cached_content_id == content_id; }
+  [[nodiscard]] bool is_cached(uint64_t id) const {
+    return std::ranges::count(cached_content_ids, id) > 0;
+  }
 };
 
 struct NodeSummary {
@@ -33,7 +35,7 @@ struct NodeSummary {
 struct MergedSummary {
   std::vector<IntegerRange> bounds;
   // For each cached filter, then each cached broadcast: the content id of the whole dimension, and
-  // that of the cached object if all nodes have the same.
+  // those of the versions that all nodes have.
   std::vector<CacheState> cache_states;
 };
 
@@ -50,7 +52,7 @@ MergedSummary merge_summaries(const std::vector<NodeSummary>& summaries) {
       const CacheState& part = summary.cache_states[index];
       fingerprint += part.content_id - 1;
       is_content_known = is_content_known && part.content_id != 0;
-      if (part.cached_content_id != state.cached_content_id) state.cached_content_id = 0;
+      std::erase_if(state.cached_content_ids, [&](uint64_t id) { return !part.is_cached(id); });
     }
     state.content_id = is_content_known ? fingerprint : 0;
   }
@@ -146,21 +148,33 @@ class SummaryExchange::Operator final : public PhysicalOperator {
     ++next_bounds_filter_;
   }
 
+  void add_cache_state(std::string_view definition, uint64_t content_id) {
+    CacheState& state = summary_.cache_states.emplace_back(content_id);
+    auto& versions = reported_versions_.emplace_back();
+    if (content_id == 0) return;
+    versions = slice_.query.environment.join_table_cache->list_versions(definition);
+    for (const auto& version : versions) state.cached_content_ids.push_back(version.content_id);
+  }
+
   void add_cache_states() {
-    const QueryEnvironment& environment = slice_.query.environment;
-    for (auto& [exchange_node_id, cached] : exchange_.cached_filters_) {
-      CacheState& state = summary_.cache_states.emplace_back(cached.key.content_id);
-      if (state.content_id == 0) continue;
-      std::tie(cached.filter, state.cached_content_id) =
-          environment.join_table_cache->find_filter(cached.key.definition);
-    }
+    for (const auto& [exchange_node_id, cached] : exchange_.cached_filters_)
+      add_cache_state(cached.key.definition, cached.key.content_id);
     for (const PlanNode* node : exchange_.cached_broadcasts_) {
-      CachedBroadcast& cached = slice_.query.cached_broadcasts.at(node->id);
-      CacheState& state = summary_.cache_states.emplace_back(cached.content_id);
-      if (state.content_id == 0 || !is_read_from_cache(*node)) continue;
-      std::tie(cached.table, state.cached_content_id) =
-          environment.join_table_cache->find_any_table(cached.definition);
+      const CachedBroadcast& cached = slice_.query.cached_broadcasts.at(node->id);
+      add_cache_state(cached.definition, cached.content_id);
     }
+  }
+
+  // Returns the content id of the cache state at `index`, with its object if all nodes have that.
+  JoinTableCache::Version take_version(const MergedSummary& merged, size_t index,
+                                       const std::string& definition) {
+    const CacheState& state = merged.cache_states[index];
+    for (JoinTableCache::Version& version : std::exchange(reported_versions_[index], {})) {
+      if (version.content_id != state.content_id || !state.is_cached(state.content_id)) continue;
+      slice_.query.environment.join_table_cache->find_version({definition, state.content_id});
+      return std::move(version);
+    }
+    return {state.content_id};
   }
 
   template <typename Summary>
@@ -180,15 +194,19 @@ class SummaryExchange::Operator final : public PhysicalOperator {
   void publish_results(const MergedSummary& merged) {
     auto bounds = merged.bounds.begin();
     for (auto& [exchange_node_id, filter] : exchange_.bounds_filters_) filter.bounds = *bounds++;
-    auto state = merged.cache_states.begin();
+    size_t index = 0;
     for (auto& [exchange_node_id, cached] : exchange_.cached_filters_) {
-      cached.key.content_id = state->content_id;
-      if (!state->is_hit()) cached.filter.reset();
-      ++state;
+      JoinTableCache::Version version = take_version(merged, index++, cached.key.definition);
+      cached.key.content_id = version.content_id;
+      cached.filter = std::move(version.filter);
     }
     for (const PlanNode* node : exchange_.cached_broadcasts_) {
-      if (is_read_from_cache(*node) && !state->is_hit()) throw_cache_miss(*node);
-      slice_.query.cached_broadcasts.at(node->id).content_id = state++->content_id;
+      CachedBroadcast& cached = slice_.query.cached_broadcasts.at(node->id);
+      JoinTableCache::Version version = take_version(merged, index++, cached.definition);
+      cached.content_id = version.content_id;
+      if (!is_read_from_cache(*node)) continue;
+      if (!version.table) throw_cache_miss(*node);
+      cached.table = std::move(version.table);
     }
     exchange_.finish();
   }
@@ -204,6 +222,8 @@ class SummaryExchange::Operator final : public PhysicalOperator {
   std::map<uint32_t, BoundsFilter>::const_iterator next_bounds_filter_;
   std::unique_ptr<KeyBoundsFinder> finder_;
   NodeSummary summary_;
+  // For each of its cache states, the reported versions, which the cache may evict meanwhile.
+  std::vector<std::vector<JoinTableCache::Version>> reported_versions_;
   bool is_summary_complete_ = false;
   std::vector<NodeSummary> summaries_;
   std::optional<MergedSummary> merged_;

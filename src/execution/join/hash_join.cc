@@ -245,7 +245,7 @@ class HashJoin final : public PhysicalOperator {
     if (table_) {
       slice_.get_counters(context_.node.children[1]).row_count += table_->get_row_count();
     } else if (content_id != 0) {
-      cache_key_ = {definition, content_id, true};
+      cache_key_ = {definition, content_id};
     }
   }
 

@@ -387,6 +387,15 @@ TEST_F(HashJoinTest, ReusesATableOnlyForTheSameDefinitionAndContent) {
   content_id_ = 2;
   EXPECT_THAT(join_below(10, 5), testing::Pair(5, true));
   EXPECT_THAT(join_below(10, 5), testing::Pair(5, false));
+  content_id_ = 1;
+  EXPECT_THAT(join_below(10, 1000), testing::Pair(10, false));
+  // A third version evicts the least recently used one.
+  content_id_ = 3;
+  EXPECT_THAT(join_below(10, 7), testing::Pair(7, true));
+  content_id_ = 1;
+  EXPECT_THAT(join_below(10, 1000), testing::Pair(10, false));
+  content_id_ = 2;
+  EXPECT_THAT(join_below(10, 5), testing::Pair(5, true));
   // The cache holds fewer than 256 tables.
   for (int64_t bound = 100; bound < 356; ++bound) join_below(bound, 5);
   EXPECT_THAT(join_below(10, 5), testing::Pair(5, true));

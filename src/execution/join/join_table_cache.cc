@@ -14,6 +14,7 @@ constexpr size_t kEntryOverheadBytes = 4096;
 // Hashing this many row ids takes a few milliseconds of an executor thread.
 constexpr size_t kMaxFingerprintedRowCount = size_t{1} << 20;
 constexpr size_t kMaxFingerprintCount = 1 << 14;
+constexpr size_t kMaxVersionCount = 2;
 
 // Serializes operators, with their columns numbered in the order of appearance.
 class DefinitionWriter {
@@ -130,9 +131,8 @@ std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& buil
   const auto table = environment.tables.find(scan->get_capture_key());
   if (table == environment.tables.end() || table->second->content_id == 0) return std::nullopt;
   if (table->second->get_totals().row_count > kMaxDimensionRowCount) return std::nullopt;
-  // Any change gives its shard a content id above all others.
   for (const ShardSnapshot& shard : table->second->shards)
-    key.content_id = std::max(key.content_id, shard.content_id);
+    key.content_id += hash_content_id(shard.content_id);
   std::vector<ShardId> shard_ids;
   for (const VisibleSegment& visible : table->second->list_segments()) {
     if (shard_ids.empty() || shard_ids.back() != visible.shard_id)
@@ -162,7 +162,7 @@ JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, 
                                                     bool are_keys_partitioned,
                                                     const QueryEnvironment& environment) {
   // The definition of a table starts with an operator index instead.
-  Key key{.definition = "filter", .is_fingerprint = true};
+  Key key{.definition = "filter"};
   DefinitionWriter writer(key.definition);
   key.content_id = find_fingerprint(*writer.write_subtree(build_node), environment);
   writer.write_column(column_id);
@@ -173,7 +173,7 @@ JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, 
 JoinTableCache::Key JoinTableCache::make_broadcast_key(const PlanNode& build_node,
                                                        const JoinLayout& layout,
                                                        const QueryEnvironment& environment) {
-  Key key{.definition = "broadcast", .is_fingerprint = true};
+  Key key{.definition = "broadcast"};
   DefinitionWriter writer(key.definition);
   key.content_id = find_fingerprint(*writer.write_subtree(build_node), environment);
   ByteWriter(key.definition).write(layout.build);
@@ -181,36 +181,36 @@ JoinTableCache::Key JoinTableCache::make_broadcast_key(const PlanNode& build_nod
   return key;
 }
 
-JoinTableCache::Entry JoinTableCache::find_entry(std::string_view definition) {
+std::optional<JoinTableCache::Version> JoinTableCache::find_version(const Key& key) {
+  const MutexLock lock(mutex_);
+  const auto position = entries_by_definition_.find(key.definition);
+  if (position == entries_by_definition_.end()) return std::nullopt;
+  auto& versions = position->second;
+  const auto entry =
+      std::ranges::find(versions, key.content_id, [](auto each) { return each->key.content_id; });
+  if (entry == versions.end()) return std::nullopt;
+  entries_.splice(entries_.begin(), entries_, *entry);
+  std::rotate(versions.begin(), entry, entry + 1);
+  return Version{key.content_id, entries_.front().table, entries_.front().filter};
+}
+
+std::vector<JoinTableCache::Version> JoinTableCache::list_versions(std::string_view definition) {
   const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(definition);
   if (position == entries_by_definition_.end()) return {};
-  entries_.splice(entries_.begin(), entries_, position->second);
-  const Entry& entry = entries_.front();
-  return {{.content_id = entry.key.content_id}, entry.table, entry.filter};
-}
-
-std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filter(
-    std::string_view definition) {
-  Entry entry = find_entry(definition);
-  return {std::move(entry.filter), entry.key.content_id};
-}
-
-std::pair<std::shared_ptr<const JoinTable>, uint64_t> JoinTableCache::find_any_table(
-    std::string_view definition) {
-  Entry entry = find_entry(definition);
-  if (!entry.table) return {};
-  return {std::move(entry.table), entry.key.content_id};
+  std::vector<Version> versions;
+  for (const auto entry : position->second)
+    versions.push_back({entry->key.content_id, entry->table, entry->filter});
+  return versions;
 }
 
 std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
-  Entry entry = find_entry(key.definition);
-  return entry.key.content_id == key.content_id ? std::move(entry.table) : nullptr;
+  return find_version(key).value_or(Version()).table;
 }
 
 bool JoinTableCache::may_accept_table(const Key& key) {
-  const Entry entry = find_entry(key.definition);
-  return limit_bytes_ > 0 && (entry.table || entry.key.content_id != key.content_id);
+  const std::optional<Version> version = find_version(key);
+  return limit_bytes_ > 0 && (!version || version->table);
 }
 
 void JoinTableCache::add_table(Key key, std::shared_ptr<const JoinTable> table) {
@@ -234,18 +234,26 @@ void JoinTableCache::add_entry(Entry new_entry) {
   std::list<Entry> removed_entries;
   const auto remove_entry = [&](std::list<Entry>::iterator entry) MPP_REQUIRES(mutex_) {
     byte_count_ -= entry->byte_count;
-    entries_by_definition_.erase(entry->key.definition);
+    const auto versions = entries_by_definition_.find(entry->key.definition);
+    std::erase(versions->second, entry);
+    if (versions->second.empty()) entries_by_definition_.erase(versions);
     removed_entries.splice(removed_entries.end(), entries_, entry);
   };
   const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(key.definition);
   if (position != entries_by_definition_.end()) {
-    if (!key.is_fingerprint && position->second->key.content_id >= key.content_id) return;
-    remove_entry(position->second);
+    const auto has_content = [&](auto entry) { return entry->key.content_id == key.content_id; };
+    if (const auto entry = std::ranges::find_if(position->second, has_content);
+        entry != position->second.end()) {
+      remove_entry(*entry);
+    } else if (position->second.size() == kMaxVersionCount) {
+      remove_entry(position->second.back());
+    }
   }
   while (byte_count_ + byte_count > limit_bytes_) remove_entry(std::prev(entries_.end()));
   entries_.push_front(std::move(new_entry));
-  entries_by_definition_[entries_.front().key.definition] = entries_.begin();
+  auto& versions = entries_by_definition_[entries_.front().key.definition];
+  versions.insert(versions.begin(), entries_.begin());
   byte_count_ += byte_count;
 }
 

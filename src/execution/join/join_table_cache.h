@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/mutex.h"
 #include "execution/join/join_table.h"
@@ -14,7 +15,8 @@
 namespace mpp {
 
 // A data node's join tables and remote filters over dimensions, kept for later queries while the
-// dimension's rows are the same. Evicts the least recently used. Thread-safe.
+// dimension's rows are the same. Queries from before and after a commit run together, so it keeps
+// two versions of each definition. Evicts the least recently used. Thread-safe.
 class JoinTableCache {
  public:
   struct Key {
@@ -22,8 +24,12 @@ class JoinTableCache {
     // also lists the shards, so that a node keeps one table for each set of shards that it reads.
     std::string definition;
     uint64_t content_id = 0;
-    // If true, `content_id` is a hash of the rows, so a greater value does not mean newer rows.
-    bool is_fingerprint = false;
+  };
+  // What is cached for one Key. At most one of the pointers is set.
+  struct Version {
+    uint64_t content_id = 0;
+    std::shared_ptr<const JoinTable> table;
+    std::shared_ptr<const KeyFilter> filter;
   };
 
   // Returns nullopt unless `build_node` only filters and projects one small table, with native
@@ -44,18 +50,17 @@ class JoinTableCache {
 
   explicit JoinTableCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
+  // Marks the version as used.
+  std::optional<Version> find_version(const Key& key);
+  // Marks none of them as used.
+  std::vector<Version> list_versions(std::string_view definition);
   // Returns null if there is no table for the key.
   std::shared_ptr<const JoinTable> find_table(const Key& key);
   // Returns false if the cache is off, or has refused the table with this key. An
   // entry without a table records that.
   bool may_accept_table(const Key& key);
-  // Returns the table and the content id that it was added with, or null and 0.
-  std::pair<std::shared_ptr<const JoinTable>, uint64_t> find_any_table(std::string_view definition);
-  // Replaces the table of any older content. Ignores a table that is large or has duplicate keys.
+  // Ignores a table that is large or has duplicate keys.
   void add_table(Key key, std::shared_ptr<const JoinTable> table);
-  // Returns the filter and the content id that it was added with, or null and 0.
-  std::pair<std::shared_ptr<const KeyFilter>, uint64_t> find_filter(std::string_view definition);
-  // Replaces the filter of any other content.
   void add_filter(Key key, std::shared_ptr<const KeyFilter> filter);
 
  private:
@@ -74,8 +79,6 @@ class JoinTableCache {
   uint64_t get_fingerprint(const TableSnapshot& table);
   // Returns 0 if the fingerprint of this node's rows is unknown.
   static uint64_t find_fingerprint(const ScanOperator& scan, const QueryEnvironment& environment);
-  // Returns a copy without the definition, which is empty if there is no entry.
-  Entry find_entry(std::string_view definition);
   void add_entry(Entry new_entry);
 
   const size_t limit_bytes_;
@@ -84,7 +87,8 @@ class JoinTableCache {
   absl::flat_hash_map<uint64_t, uint64_t> fingerprints_by_content_id_ ABSL_GUARDED_BY(mutex_);
   // Most recently used first.
   std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_definition_
+  // Each vector has the same order.
+  absl::flat_hash_map<std::string, std::vector<std::list<Entry>::iterator>> entries_by_definition_
       ABSL_GUARDED_BY(mutex_);
 };
 

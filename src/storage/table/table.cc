@@ -1,7 +1,6 @@
 #include "storage/table/table.h"
 
 #include <algorithm>
-#include <atomic>
 #include <set>
 
 #include "storage/table/stamp_codec.h"
@@ -14,24 +13,22 @@ namespace {
 constexpr size_t kMinDeletionRecordCount = 32;
 constexpr size_t kDeletedRowsPerRecord = 512;
 
-}  // namespace
-
-uint64_t allocate_content_id() {
-  static std::atomic<uint64_t> last_content_id = 0;
-  return ++last_content_id;
+Gxid get_max_stamp(const StampedPositions& stamps) {
+  return stamps.empty() ? kInvalidGxid : stamps.rbegin()->first;
 }
 
+}  // namespace
+
 Table::Table(TableId id, RecordLog& log)
-    : log_(log),
-      record_{.table_id = id},
-      catalog_(id.replica.shard_id),
-      content_id_(allocate_content_id()) {}
+    : log_(log), record_{.table_id = id}, catalog_(id.replica.shard_id) {}
 
 void Table::install_image(TableImage image) {
   restore_table(kInvalidRecordId, image.record);
   for (SegmentImage& source : image.segments) {
     TableSegment segment(std::move(source.stored));
     segment.versions = std::move(source.versions);
+    contents_.reset_states(std::max(get_max_stamp(segment.versions.get_insertions()),
+                                    get_max_stamp(segment.versions.get_deletions())));
     const SegmentId segment_id = log_.allocate_id();
     write_segment_record(segment_id, add_segment(segment_id, std::move(segment)));
   }
@@ -67,6 +64,7 @@ void Table::restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSe
                                       decode_positions(bytes, segment.stored->metadata.row_count));
     }
   }
+  contents_.reset_states(get_max_stamp(segment.versions.get_insertions()));
   add_segment(segment_id, std::move(segment));
 }
 
@@ -95,6 +93,7 @@ void Table::restore_deletions(RecordId record_id, const DeletionRecord& record,
   }
   catalog_.release_positions(record.segment_id, segment.versions);
   segment.versions.add_deletions(deletions, moved);
+  contents_.reset_states(get_max_stamp(deletions));
   catalog_.update_rows(record.segment_id, *segment.stored, segment.versions);
   segment.deletion_record_ids.push_back(record_id);
 }
@@ -180,6 +179,7 @@ void Table::prepare(Gxid gxid) {
 }
 
 void Table::commit(Gxid gxid) {
+  bool has_changes = false;
   visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
     if (segment.versions.get_owner() == gxid) adopt_design(segment.stored->metadata.design);
     catalog_.release_positions(segment_id, segment.versions);
@@ -193,8 +193,9 @@ void Table::commit(Gxid gxid) {
         record_count >= segment.versions.get_deleted_count() / kDeletedRowsPerRecord) {
       rewrite_deletion_records(segment_id, segment);
     }
-    content_id_ = allocate_content_id();
+    has_changes = true;
   });
+  if (has_changes) contents_.add_commit(gxid);
   writers_.erase(gxid);
   locks_.release_locks(gxid);
 }
@@ -288,7 +289,7 @@ void Table::remove_committed_segments() {
     const auto& [segment_id, segment] = *entry++;
     if (segment.versions.get_owner() == kInvalidGxid) remove_segment(segment_id);
   }
-  content_id_ = allocate_content_id();
+  contents_.reset_states(kInvalidGxid);
 }
 
 std::vector<Gxid> Table::find_finished_writers(const DistributedSnapshot& snapshot) const {
@@ -309,7 +310,7 @@ std::vector<SegmentId> Table::list_changed_segments(const DistributedSnapshot& s
 }
 
 ShardSnapshot Table::capture(const TransactionContext& transaction) const {
-  ShardSnapshot result{catalog_.get_tree(), key_directories_, content_id_};
+  ShardSnapshot result{catalog_.get_tree(), key_directories_, contents_.get_latest_id()};
   const auto apply_snapshot = [&](SegmentId segment_id) {
     const auto entry = segments_.find(segment_id);
     if (entry == segments_.end()) return;
@@ -322,6 +323,9 @@ ShardSnapshot Table::capture(const TransactionContext& transaction) const {
   // In all other segments, the statement sees exactly the committed changes.
   std::ranges::for_each(list_changed_segments(transaction.snapshot, UINT64_MAX, transaction.gxid),
                         apply_snapshot);
+  // The ids of uncommitted rows can be assigned again, so those rows must get no content id.
+  if (result.content_id == 0 && !writers_.contains(transaction.gxid))
+    result.content_id = contents_.find_id(transaction.snapshot);
   return result;
 }
 

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/table/content_history.h"
 #include "storage/table/record_log.h"
 #include "storage/table/segment_catalog.h"
 #include "storage/table/table_image.h"
@@ -46,9 +47,6 @@ struct MergedSegment {
   // The rows that come from no input, in a segment that another replica has merged.
   PositionSet dead_positions;
 };
-
-// Returns a TableSnapshot::content_id that is higher than all earlier ones.
-uint64_t allocate_content_id();
 
 // The segments, row versions and locks of one storage in one shard. Every change that must survive
 // a restart goes to the RecordLog in the same call. Does no I/O. Not thread-safe.
@@ -170,8 +168,7 @@ class Table {
   std::shared_ptr<const KeyDirectories> key_directories_;
   std::vector<DirectoryDemand> directory_demands_;
 
-  // Changes whenever the set of committed rows does; see TableSnapshot::content_id.
-  uint64_t content_id_;
+  ContentHistory contents_;
 };
 
 }  // namespace mpp
