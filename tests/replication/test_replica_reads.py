@@ -16,7 +16,13 @@ from harness.accounts import run_in_background
 from harness.explain import explain, find_nodes, set_estimated_row_counts
 from harness.node import send_signal
 from harness.relay import relay_first_node
-from harness.shards import list_copy_counts, list_shards, wait_for_balance
+from harness.shards import (
+    flip_middle_bit,
+    list_copy_counts,
+    list_segment_files,
+    list_shards,
+    wait_for_balance,
+)
 
 ROW_COUNT = 300_000
 ENGINE = "pg_mpp engine"
@@ -269,6 +275,37 @@ def test_join_of_unanalyzed_tables_is_planned_without_a_paused_node(cluster):
     with cluster.data_nodes[0].pause():
         query = "SELECT count(*) FROM unanalyzed a JOIN unanalyzed b USING (n)"
         assert connection.execute(query).fetchall() == [(99,)]
+
+
+def test_read_avoids_a_leader_that_lacks_the_replicated_tables(start_cluster):
+    cluster = start_cluster(2, {"mpp.scrub_pause": "1s"}, has_mirrors=True)
+    node, connection = cluster.data_nodes[1], cluster.connect()
+    connection.execute(
+        "CREATE TABLE links (id integer PRIMARY KEY, next_id integer);"
+        "INSERT INTO links SELECT id, id + 1 FROM generate_series(1, 100) id;"
+        "CREATE TABLE labels (id integer, label text) WITH (mpp.replicated);"
+        "INSERT INTO labels SELECT id, md5(id::text) FROM generate_series(1, 20000) id"
+    )
+    set_estimated_row_counts(connection, {"links": 1e8, "labels": 2e4})
+    # An open writer keeps the controller from moving the leaderships to the other node.
+    writer = cluster.connect(autocommit=False)
+    writer.execute("INSERT INTO links SELECT generate_series(101, 200)")
+    node.arm_fault("replica_before_install", "pause")
+    for path in list_segment_files(node):
+        flip_middle_bit(path)
+    wait_until(lambda: -1 not in list_shards(cluster, node))
+    query = "SELECT count(*) FROM links JOIN labels ON labels.id = next_id"
+
+    def count_exchanges():
+        plan = explain(connection, query)
+        return sum(len(find_nodes(plan, kind)) for kind in ("Gather", "Broadcast", "Repartition"))
+
+    wait_until(lambda: count_exchanges() == 1)
+    assert {cluster.fetch_value(query) for _ in range(20)} == {100}
+    cursor = connection.execute("DELETE FROM links USING labels WHERE labels.id = next_id")
+    assert cursor.rowcount == 100
+    assert -1 not in list_shards(cluster, node)
+    assert cluster.execute(f"SELECT 1 FROM mpp.shards WHERE is_leader AND node = '{node.name}'")
 
 
 def test_node_that_lacks_the_replicated_tables_receives_their_rows(start_cluster):

@@ -96,14 +96,22 @@ std::vector<NodeIndex> ReplicaChooser::choose_idle_nodes(std::span<const NodeInd
   return {nodes.begin(), nodes.end()};
 }
 
-bool can_all_nodes_read_replicated_tables() {
+bool can_all_nodes_read_replicated_tables(bool needs_leaders) {
   if (find_written_leader(kReplicatedShardId)) return false;
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   std::vector<bool> has_replica(kMaxNodeCount);
   for (const auto& [node_index, replica_id] : map->replicated_shard.replicas)
     has_replica[node_index] = true;
-  // Writes need a shard's leader. If that is down, the next replica that is up takes over.
-  return std::ranges::all_of(map->shards, [&](const Shard& shard) {
+  const auto can_serve_read = [&](const ReplicaLocation& replica) {
+    const NodeIndex node = replica.node_index;
+    return has_replica[node] && get_node_status(node).get_state() == NodeState::kUp &&
+           get_read_routing().nodes[node].avoidance_reason == AvoidanceReason::kNone;
+  };
+  return std::ranges::all_of(map->shards, [&](const Shard& shard) -> bool {
+    if (!needs_leaders && !find_written_leader(shard.id) &&
+        std::ranges::any_of(shard.replicas, can_serve_read))
+      return true;
+    // Writes need a shard's leader. If that is down, the next replica that is up takes over.
     const auto replica =
         std::ranges::find(shard.replicas, NodeState::kUp, [](const ReplicaLocation& location) {
           return get_node_status(location.node_index).get_state();

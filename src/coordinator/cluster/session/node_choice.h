@@ -53,7 +53,7 @@ class ReplicaChooser {
 
 // Returns false if a statement may need a node on which it cannot read the replicated tables,
 // because the node lacks them or the transaction has written them. The plan must then send their
-// rows.
-[[nodiscard]] bool can_all_nodes_read_replicated_tables();
+// rows. `needs_leaders` is false for a read, which may use any replica of an unwritten shard.
+[[nodiscard]] bool can_all_nodes_read_replicated_tables(bool needs_leaders);
 
 }  // namespace mpp

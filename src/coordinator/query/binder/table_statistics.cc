@@ -336,13 +336,13 @@ double estimate_table_rows(Relation relation) {
 }
 
 void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options) {
-  OptimizerInput input{
-      .options = options,
-      .node_count = get_node_count(),
-      .can_all_nodes_read_replicated_tables = can_all_nodes_read_replicated_tables(),
-      .running_query_count = estimate_running_query_count(),
-      .consolidated_node_count = get_consolidated_node_count(),
-      .are_sent_bytes_costly = should_order_sent_rows()};
+  OptimizerInput input{.options = options,
+                       .node_count = get_node_count(),
+                       .can_all_nodes_read_replicated_tables =
+                           can_all_nodes_read_replicated_tables(options.is_result_stored),
+                       .running_query_count = estimate_running_query_count(),
+                       .consolidated_node_count = get_consolidated_node_count(),
+                       .are_sent_bytes_costly = should_order_sent_rows()};
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   bool is_joined = false;
   visit_roots(bound.plan, [&](PlanNode& root) {
