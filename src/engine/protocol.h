@@ -35,7 +35,9 @@ using ControlBody =
                  // peer_protocol.h
                  ShardWriteSet, OfferSegment, ProbeWriteSets, WriteSetsSent, ReadSegmentBytes,
                  ReadSegmentBytesReply, ListLargeSegments, ListLargeSegmentsReply,
-                 GetReplicaManifest, ReplicaManifest, RecoverReplica>;
+                 GetReplicaManifest, ReplicaManifest, RecoverReplica,
+                 // write_protocol.h
+                 WriteShards, WriteShardsReply>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

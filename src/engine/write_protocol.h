@@ -63,6 +63,26 @@ struct WriteRowsReply {
   RowId first_row_id = kInvalidRowId;
 };
 
+// The fields of WriteRows that differ between shards.
+struct ShardRows {
+  ShardReplica replica;
+  std::vector<RowId> deleted_row_ids;
+  std::vector<RowId> moved_row_ids;
+  std::string rows;
+  std::vector<RowId> origins;
+};
+
+// Equals one WriteRows for each element of `shards`. A conflict affects only its own shard.
+struct WriteShards {
+  TransactionContext transaction;
+  TableSchema schema;
+  std::vector<ShardRows> shards;
+};
+
+struct WriteShardsReply {
+  std::vector<WriteRowsReply> shards;
+};
+
 struct RowLockOptions {
   RowLockMode mode = RowLockMode::kExclusive;
   // If a committed transaction updated the row, act on its newest version instead.

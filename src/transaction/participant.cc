@@ -32,8 +32,9 @@ bool AbortedSubtransactions::contains(uint32_t subtransaction_id) const {
 }
 
 void Participant::check_incarnation(const TransactionContext& transaction) const {
-  if (node_index_ >= transaction.incarnations.size()) return;
-  const uint64_t expected_incarnation = transaction.incarnations[node_index_];
+  const size_t index = transaction.incarnations.size() == 1 ? 0 : node_index_;
+  if (index >= transaction.incarnations.size()) return;
+  const uint64_t expected_incarnation = transaction.incarnations[index];
   if (expected_incarnation != 0 && expected_incarnation != incarnation_) {
     throw Error(
         sqlstate::kTransactionRollback,

@@ -48,7 +48,8 @@ TEST(ParticipantTest, UnvotedWritesNeverCommit) {
 
 TEST(ParticipantTest, OnlyTheOwnIncarnationIsCompared) {
   const Participant participant(1, 5);
-  EXPECT_NO_THROW(participant.check_incarnation({.incarnations = {9}}));
+  EXPECT_NO_THROW(participant.check_incarnation({.incarnations = {5}}));
+  EXPECT_THROW(participant.check_incarnation({.incarnations = {9}}), Error);
   EXPECT_NO_THROW(participant.check_incarnation({.incarnations = {9, 5}}));
   EXPECT_THROW(participant.check_incarnation({.incarnations = {5, 9}}), Error);
 }

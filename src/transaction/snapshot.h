@@ -54,8 +54,8 @@ struct TransactionContext {
   uint32_t subtransaction_id = 0;
   std::vector<SubtransactionRange> aborted_subtransactions;
   // For each node index, the engine incarnation under which the transaction first wrote on that
-  // node. The element is 0, or beyond the end, if it has not written there. A node with another
-  // incarnation has lost those writes in a restart, and fails the request.
+  // node; 0, or beyond the end, if it has not written there. A single element is the receiver's.
+  // A node with another incarnation has lost those writes in a restart, and fails the request.
   std::vector<uint64_t> incarnations;
   DistributedSnapshot snapshot;
 };

@@ -19,6 +19,17 @@ extern "C" {
 }
 
 namespace mpp {
+namespace {
+
+// Beyond this size of a shard's changes, a request of its own adds little overhead.
+constexpr size_t kMaxSharedRequestBytes = size_t{16} << 10;
+
+bool should_share_request(const WriteRows& request) {
+  const size_t removed_count = request.deleted_row_ids.size() + request.moved_row_ids.size();
+  return request.rows.size() + removed_count * sizeof(RowId) <= kMaxSharedRequestBytes;
+}
+
+}  // namespace
 
 TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId command_id,
                          DuplicateKeyAction duplicate_key_action)
@@ -75,6 +86,7 @@ void TableWriter::write(RowChanges changes) {
   // The buffered rows precede these changes.
   if (!is_buffered && has_node_buffers()) finish();
   if (changes.new_locators) changes.new_locators->resize(changes.rows.row_count);
+  std::map<NodeIndex, std::vector<PendingWrite*>> small_writes;
   for (auto& [shard_id, shard] : split_changes(changes)) {
     WriteRows& request = shard.request;
     if (shard.row_indexes.size() == changes.rows.row_count && changes.rows.row_count > 0) {
@@ -88,6 +100,7 @@ void TableWriter::write(RowChanges changes) {
     write = {.node_index = leader.node_index,
              .row_indexes = std::move(shard.row_indexes),
              .new_locators = changes.new_locators};
+    const bool is_shared = !is_buffered && should_share_request(request);
     if (is_buffered) {
       buffering_nodes_.insert(leader.node_index);
       write.request = AppendBufferedRows{
@@ -97,8 +110,13 @@ void TableWriter::write(RowChanges changes) {
       request.schema = table_->schema;
       write.request = std::move(request);
     }
-    send_request(write);
+    if (is_shared) {
+      small_writes[leader.node_index].push_back(&write);
+    } else {
+      send_request(write);
+    }
   }
+  for (const auto& [node_index, writes] : small_writes) send_shared_request(writes);
 }
 
 void TableWriter::skip_row_ids(RowId min_row_id) {
@@ -137,10 +155,34 @@ void TableWriter::send_request(PendingWrite& write) const {
       write.request);
 }
 
-void TableWriter::await_reply(PendingWrite& write) {
-  while (write.reply) {
+void TableWriter::send_shared_request(std::span<PendingWrite* const> writes) const {
+  if (writes.size() == 1) return send_request(*writes.front());
+  WriteShards request{make_write_context(command_id_, subtransaction_id_), table_->schema};
+  for (PendingWrite* write : writes) {
+    const auto& shard = std::get<WriteRows>(write->request);
+    write->shared_index = request.shards.size();
+    request.shards.push_back(
+        {shard.replica, shard.deleted_row_ids, shard.moved_row_ids, shard.rows, shard.origins});
+  }
+  const auto reply =
+      std::make_shared<SharedReply>(PendingReply(writes.front()->node_index, std::move(request)));
+  for (PendingWrite* write : writes) write->shared_reply = reply;
+}
+
+WriteRowsReply TableWriter::take_reply(PendingWrite& write) {
+  if (write.reply) {
     auto reply = write.reply->await<WriteRowsReply>();
     write.reply.reset();
+    return reply;
+  }
+  SharedReply& shared = *write.shared_reply;
+  if (shared.shards.empty()) shared.shards = shared.pending.await<WriteShardsReply>().shards;
+  return std::exchange(write.shared_reply, {})->shards.at(write.shared_index);
+}
+
+void TableWriter::await_reply(PendingWrite& write) {
+  while (write.reply || write.shared_reply) {
+    WriteRowsReply reply = take_reply(write);
     if (reply.blocking_gxid != kInvalidGxid) {
       wait_for_writer(reply.blocking_gxid, write.node_index);
       send_request(write);

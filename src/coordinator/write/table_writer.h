@@ -82,6 +82,13 @@ class TableWriter {
     std::vector<uint32_t> row_indexes;
   };
 
+  // The reply to a WriteShards request.
+  struct SharedReply {
+    PendingReply pending;
+    // Empty until the reply has been awaited.
+    std::vector<WriteRowsReply> shards;
+  };
+
   struct PendingWrite {
     NodeIndex node_index = 0;
     // Kept in case it must be sent again.
@@ -89,10 +96,16 @@ class TableWriter {
     std::vector<uint32_t> row_indexes;
     std::shared_ptr<std::vector<int64_t>> new_locators;
     std::optional<PendingReply> reply;
+    // Replaces `reply` if the request was sent as the element `shared_index` of a WriteShards.
+    std::shared_ptr<SharedReply> shared_reply;
+    size_t shared_index = 0;
   };
 
   [[nodiscard]] std::map<ShardId, ShardChanges> split_changes(const RowChanges& changes) const;
   void send_request(PendingWrite& write) const;
+  // Precondition: `writes` are WriteRows requests to one node.
+  void send_shared_request(std::span<PendingWrite* const> writes) const;
+  static WriteRowsReply take_reply(PendingWrite& write);
   void await_reply(PendingWrite& write);
 
   std::shared_ptr<const TableDescriptor> table_;

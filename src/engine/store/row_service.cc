@@ -64,6 +64,25 @@ void RowService::handle(const Requester& requester, WriteRows request) {
   });
 }
 
+void RowService::handle(const Requester& requester, WriteShards request) {
+  const bool is_bulk = std::ranges::any_of(request.shards, [](const ShardRows& shard) {
+    return estimate_cost(shard.deleted_row_ids.size() + shard.moved_row_ids.size(),
+                         shard.rows.size()) == Cost::kBulk;
+  });
+  const Cost cost = is_bulk ? Cost::kBulk : Cost::kShort;
+  submit(requester, cost, std::move(request), [this](const WriteShards& write, RowWriter& writer) {
+    WriteShardsReply reply;
+    for (const ShardRows& shard : write.shards) {
+      hit_fault_point("write_before_apply");
+      reply.shards.push_back(
+          writer.write_rows({write.transaction, shard.replica, write.schema, shard.deleted_row_ids,
+                             shard.moved_row_ids, shard.rows, shard.origins}));
+    }
+    if (write.transaction.command_id > 1) compactor_.note_change();
+    return reply;
+  });
+}
+
 void RowService::handle(const Requester& requester, AppendBufferedRows request) {
   submit(requester, Cost::kBulk, std::move(request),
          [](const AppendBufferedRows& append, RowWriter& writer) {

@@ -22,6 +22,7 @@ class RowService {
         replies_(replies) {}
 
   void handle(const Requester& requester, WriteRows request);
+  void handle(const Requester& requester, WriteShards request);
   void handle(const Requester& requester, AppendBufferedRows request);
   void handle(const Requester& requester, FlushBufferedRows request);
   void handle(const Requester& requester, AcquireRowLocks request);

@@ -58,6 +58,19 @@ void check_node_is_not_replaced(NodeIndex node_index) {
               get_data_nodes().at(node_index).name);
 }
 
+// Makes the size of a request independent of the node count.
+void remove_other_incarnations(ControlBody& request, NodeIndex node_index) {
+  std::visit(
+      [&](auto& body) {
+        if constexpr (requires { body.transaction; }) {
+          std::vector<uint64_t>& incarnations = body.transaction.incarnations;
+          if (incarnations.size() > 1)
+            incarnations = {node_index < incarnations.size() ? incarnations[node_index] : 0};
+        }
+      },
+      request);
+}
+
 class Session : public Transport {
  public:
   Dependency make_dependency(std::span<const NodeIndex> node_indexes) {
@@ -78,10 +91,12 @@ class Session : public Transport {
   }
 
   // Returns the connection on which the request was queued.
-  Dependency queue_request(NodeIndex node_index, const ControlMessage& control) {
+  Dependency queue_request(NodeIndex node_index, ControlMessage control) {
+    remove_other_incarnations(control.body, node_index);
     Dependency dependency = make_dependency({&node_index, 1});
     const std::string payload = encode_control_message({}, control).payload;
     if (std::holds_alternative<WriteRows>(control.body) ||
+        std::holds_alternative<WriteShards>(control.body) ||
         std::holds_alternative<AppendBufferedRows>(control.body)) {
       count_written_bytes(payload.size());
     }

@@ -140,7 +140,8 @@ void add_participant(NodeIndex node_index) {
   std::vector<uint64_t>& incarnations = state.context.incarnations;
   if (node_index < incarnations.size() && incarnations[node_index] != 0) return;
   wait_for_node(node_index);
-  incarnations.resize(std::max<size_t>(incarnations.size(), node_index + 1));
+  // A single element would apply to each node that receives a query.
+  incarnations.resize(std::max<size_t>({incarnations.size(), node_index + 1U, 2}));
   state.participants.push_back(node_index);
   incarnations[node_index] = get_node_status(node_index).incarnation;
 }
