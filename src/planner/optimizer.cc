@@ -11,6 +11,7 @@
 #include "planner/join_removal.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
+#include "planner/scan_distribution.h"
 #include "planner/shared_plans.h"
 #include "planner/slice_consolidation.h"
 
@@ -112,6 +113,7 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
     assign_node_ids(root, next_id);
   });
   finish_row_limits(plan, input);
+  restrict_plan_to_key_shards(plan, input);
   return plan;
 }
 

@@ -1,5 +1,7 @@
 #include "planner/scan_distribution.h"
 
+#include <set>
+
 #include "common/hash.h"
 #include "planner/node_placeholders.h"
 #include "planner/predicates.h"
@@ -20,22 +22,60 @@ std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
   return column_ids;
 }
 
-// Returns the hash of all rows that pass the filters, if those fix the whole key.
-std::optional<uint64_t> find_key_hash(const ScanOperator& scan, std::span<const ColumnId> key) {
-  std::vector<Vector> key_values;
+// Returns the hashes of all rows that pass the filters, if those leave at most `max_count` values
+// of the whole key. Otherwise returns none.
+std::vector<uint64_t> list_key_hashes(const ScanOperator& scan, std::span<const ColumnId> key,
+                                      size_t max_count) {
+  if (key.empty()) return {};
+  std::vector<std::span<const Expression>> constant_lists;
+  size_t key_count = 1;
   for (const ColumnId column_id : key) {
     const auto filter = std::ranges::find_if(scan.filters, [&](const Expression& filter) {
-      return is_equality(filter) && is_constant_comparison(filter) &&
-             filter.arguments[0].column_id == column_id;
+      return (is_equality(filter) || filter.kind == ExpressionKind::kInList) &&
+             is_constant_comparison(filter) && filter.arguments[0].column_id == column_id &&
+             key_count * (filter.arguments.size() - 1) <= max_count;
     });
-    if (filter == scan.filters.end()) return std::nullopt;
-    const Expression& constant = filter->arguments[1];
-    key_values.push_back(make_constant_vector(constant.type.id, constant.value, 1));
+    if (filter == scan.filters.end()) return {};
+    key_count *= constant_lists.emplace_back(std::span(filter->arguments).subspan(1)).size();
   }
-  if (key_values.empty()) return std::nullopt;
-  uint64_t hash = 0;
-  hash_keys(key_values, {&hash, 1});
-  return hash;
+  std::vector<uint64_t> hashes(key_count);
+  for (size_t index = 0; index < key_count; ++index) {
+    std::vector<Vector> key_values;
+    size_t remainder = index;
+    for (const std::span<const Expression> constants : constant_lists) {
+      const Expression& constant = constants[remainder % constants.size()];
+      remainder /= constants.size();
+      key_values.push_back(make_constant_vector(constant.type.id, constant.value, 1));
+    }
+    hash_keys(key_values, {&hashes[index], 1});
+  }
+  return hashes;
+}
+
+// Adds the key hashes of the scans that run on kShardNodes. Returns false if the subtree, which
+// `processes` run, may need other shards.
+bool collect_key_hashes(const PlanNode& node, std::span<const NodeIndex> processes,
+                        const OptimizerInput& input, std::set<uint64_t>& hashes) {
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+    if ((exchange->kind != ExchangeKind::kGather && exchange->kind != ExchangeKind::kBroadcast) ||
+        exchange->caching != BroadcastCaching::kNone)
+      return false;
+    processes = exchange->senders;
+  }
+  if (node.children.empty() && std::ranges::count(processes, kShardNodes) > 0) {
+    const auto* scan = std::get_if<ScanOperator>(&node.operation);
+    if (scan == nullptr) return false;
+    if (scan->is_replicated) return true;
+    const TableInfo& table = input.tables.at(scan->table_index);
+    if (table.placement != Placement::kHash) return false;
+    const std::vector<uint64_t> scan_hashes = list_key_hashes(
+        *scan, find_scan_columns(*scan, table.distribution_columns), input.node_count - 1);
+    hashes.insert(scan_hashes.begin(), scan_hashes.end());
+    return !scan_hashes.empty();
+  }
+  return std::ranges::all_of(node.children, [&](const PlanNode& child) {
+    return collect_key_hashes(child, processes, input, hashes);
+  });
 }
 
 }  // namespace
@@ -54,9 +94,10 @@ Subplan distribute_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput
                                ? Distribution{Locus::kReplicated}
                                : make_single_distribution(kAnyNode);
   } else if (table.placement == Placement::kHash) {
-    const std::optional<uint64_t> key_hash = find_key_hash(scan, key);
-    subplan.distribution = key_hash ? make_single_distribution(add_node_group(plan, {key_hash}))
-                                    : make_hash_distribution(key);
+    const std::vector<uint64_t> hashes = list_key_hashes(scan, key, 1);
+    subplan.distribution = hashes.empty()
+                               ? make_hash_distribution(key)
+                               : make_single_distribution(add_node_group(plan, {hashes[0]}));
   }
   for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {
     std::vector<ColumnId> unique_key = find_scan_columns(scan, column_numbers);
@@ -64,6 +105,19 @@ Subplan distribute_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput
   }
   subplan.node.operation = std::move(scan);
   return subplan;
+}
+
+void restrict_plan_to_key_shards(QueryPlan& plan, const OptimizerInput& input) {
+  std::set<uint64_t> hashes;
+  if (input.options.is_result_stored || !plan.shared_plans.empty() ||
+      !collect_key_hashes(plan.root, {}, input, hashes) || hashes.empty() ||
+      hashes.size() >= input.node_count)
+    return;
+  std::vector<NodeIndex> key_nodes;
+  for (const uint64_t hash : hashes) key_nodes.push_back(add_node_group(plan, {hash}));
+  replace_placeholders(plan, [&](NodeIndex placeholder) {
+    return placeholder == kShardNodes ? key_nodes : std::vector{placeholder};
+  });
 }
 
 }  // namespace mpp

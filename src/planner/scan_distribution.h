@@ -10,4 +10,8 @@ namespace mpp {
 Subplan distribute_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput& input,
                         CardinalityEstimator& estimator);
 
+// Replaces kShardNodes in a finished read by the nodes of single keys, if all its scans on those
+// nodes select short lists of distribution keys, and no exchange partitions rows.
+void restrict_plan_to_key_shards(QueryPlan& plan, const OptimizerInput& input);
+
 }  // namespace mpp

@@ -1,5 +1,7 @@
 """Filters that cross exchanges, and repartitions to few nodes, checked against PostgreSQL."""
 
+import random
+
 import pytest
 
 from harness.explain import set_estimated_row_counts
@@ -135,6 +137,46 @@ def test_a_filtered_build_side_is_not_cached(explain):
     assert count_scanned_rows(nodes, "accounts") == 100
     assert count_scanned_rows(nodes, "orders") == 1000
     assert count_scanned_rows(explain(ACCOUNT_QUERY.format(1)), "orders") == 2000
+
+
+def test_random_key_lists_use_only_the_nodes_of_their_keys(explain, oracle):
+    oracle.execute(
+        "CREATE TABLE pairs (id smallint, name text) WITH (mpp.distributed_by = 'name, id')"
+    )
+    oracle.execute("INSERT INTO pairs SELECT n / 3, n % 3 FROM generate_series(1, 3000) n")
+    oracle.execute("CREATE TABLE tiers (tier int) WITH (mpp.replicated = true)")
+    oracle.execute("INSERT INTO tiers VALUES (1), (2), (7)")
+    restricted_queries = [
+        "SELECT count(*), sum(amount) FROM orders WHERE id IN ({0})",
+        "SELECT count(*) FROM orders WHERE id IN ({0}, NULL)",
+        "SELECT count(*) FROM pairs WHERE id IN ({0}) AND name IN ('0', '2')",
+        "SELECT id, name FROM accounts WHERE id IN ({0}) ORDER BY name LIMIT 2",
+        "SELECT id FROM accounts JOIN tiers USING (tier) WHERE id IN ({0})",
+    ]
+    other_queries = [
+        "SELECT count(*) FROM orders WHERE id = ANY ('{{{0}, 5000000000}}'::bigint[])",
+        "SELECT count(*) FROM orders WHERE id NOT IN ({0})",
+        "SELECT count(*) FROM pairs WHERE id IN ({0})",
+        "SELECT name, amount FROM accounts JOIN orders USING (id) WHERE id IN ({0})",
+        "SELECT count(*) FROM orders JOIN accounts a ON a.id = account_id WHERE a.id IN ({0})",
+        "SELECT name FROM orders o JOIN accounts a ON a.id = account_id WHERE o.id IN ({0})",
+        "SELECT t.tier, id FROM tiers t LEFT JOIN accounts a ON a.tier = t.tier AND id IN ({0})",
+        "SELECT id FROM orders WHERE id IN ({0}) UNION ALL SELECT tier FROM tiers",
+        "SELECT id FROM orders WHERE id IN ({0}) UNION ALL SELECT id FROM accounts WHERE id = 5",
+        "SELECT count(DISTINCT amount) FROM orders WHERE id IN ({0})",
+    ]
+    generator = random.Random(1)
+    for _ in range(8):
+        keys = ", ".join(map(str, generator.sample(range(1100), generator.randint(2, 4))))
+        for query in restricted_queries:
+            sender_counts = [node.get("Senders", 0) for node in explain(query.format(keys))]
+            assert 0 < max(sender_counts) < CLUSTER_SIZE, query
+        for query in other_queries:
+            oracle.assert_same_result(query.format(keys))
+        query = f"SELECT id::text FROM orders WHERE id IN ({keys}) ORDER BY 1"
+        with oracle.mpp.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
+            copied_rows = list(copy.rows())
+        assert copied_rows == oracle.mpp.execute(query).fetchall()
 
 
 def test_few_groups_are_repartitioned_to_few_nodes(explain, connection):
