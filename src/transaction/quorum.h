@@ -33,13 +33,42 @@ struct ActivationReplies {
   size_t accepted_count = 0;
   // Also includes the nodes with an old or empty disk, which cannot object.
   size_t answered_count = 0;
+  // See has_witness_confirmation_quorum().
+  bool have_witnesses_accepted = true;
 };
 
 // Returns whether a started or promoted coordinator to which no node objects may activate the
-// nodes. Once all nodes have answered, waiting could reveal no further commit.
+// nodes. If all have answered and half have lost their disks, no commit quorum is certain to
+// remain, so waiting is useless. The lost disks of only the witnesses must not end the check like
+// that.
 constexpr bool has_activation_quorum(ActivationReplies replies, size_t node_count) {
-  return has_confirmation_quorum(replies.accepted_count, node_count) ||
-         replies.answered_count == node_count;
+  return has_confirmation_quorum(replies.accepted_count, node_count)
+             ? replies.have_witnesses_accepted
+             : replies.answered_count == node_count;
+}
+
+// In a larger cluster, a commit's position may instead be stored on most of a few witnesses. A
+// check of a disk then needs both a majority of the nodes and enough witnesses.
+inline constexpr size_t kWitnessCount = 5;
+inline constexpr size_t kWitnessCommitQuorumSize = 4;
+
+constexpr bool should_have_witnesses(size_t node_count) {
+  return get_commit_quorum_size(node_count) > kWitnessCommitQuorumSize;
+}
+
+// The counts of these functions are of witnesses. `witness_count` is 0 or kWitnessCount.
+constexpr bool has_witness_commit_quorum(size_t stored_count) {
+  return stored_count >= kWitnessCommitQuorumSize;
+}
+
+constexpr bool has_witness_confirmation_quorum(size_t accepted_count, size_t witness_count) {
+  return !has_witness_commit_quorum(witness_count - accepted_count);
+}
+
+// Returns whether commits may use new witnesses, given the nodes that have stored the position of
+// the record that names them. That record follows all commits that only earlier witnesses know.
+constexpr bool has_witness_change_quorum(size_t stored_count, size_t node_count) {
+  return stored_count >= get_majority_size(node_count);
 }
 
 // Also suffices for activation if a standby has confirmed the disk during the upgrade from format

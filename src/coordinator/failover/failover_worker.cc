@@ -198,8 +198,13 @@ void end_recovery_without_sessions() {
       start_requests(record.voters, {record.id, Candidate::kStandby, read_replayed_progress()});
   for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
     std::this_thread::sleep_for(kTickInterval);
-    if (count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) ==
-        ElectionResult::kWon)
+    const auto votes = list_replies<VoteReply>(*client);
+    const size_t missing_vote_count = std::ranges::count_if(
+        votes, [](const auto& vote) { return !vote || vote->candidate != Candidate::kStandby; });
+    // This process cannot read which nodes are the witnesses.
+    if (should_have_witnesses(votes.size()) && has_witness_commit_quorum(missing_vote_count))
+      continue;
+    if (count_votes(record, votes, Candidate::kStandby, false) == ElectionResult::kWon)
       return request_promotion();
   }
 }
@@ -402,12 +407,14 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
 
   // A promotion cannot be undone, and a majority of the voters need not include any node that
   // stores commits. Returns whether the nodes that do have accepted this standby's unconfirmed
-  // disk.
-  bool poll_disk_acceptance(CommitProgress disk_progress) {
+  // disk. A coordinator's old disk must not detach the standby, so it needs the witnesses.
+  bool poll_disk_acceptance(CommitProgress disk_progress, bool is_standby) {
     if (!promotion_check_) promotion_check_ = start_replay_check(disk_progress);
     if (!promotion_check_) return false;
     const auto replies = list_replies<DiskCheckReply>(*promotion_check_->client);
-    const bool is_accepted = promotion_check_->cluster.is_disk_accepted(replies);
+    const bool is_accepted =
+        promotion_check_->cluster.is_disk_accepted(replies) ||
+        (!is_standby && promotion_check_->cluster.have_witnesses_accepted(replies));
     if (is_accepted || ++promotion_check_tick_count_ * kTickInterval > 2 * kVoteTimeout) {
       promotion_check_.reset();
       promotion_check_tick_count_ = 0;
@@ -512,8 +519,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     // After pg_promote(), a standby is no longer in recovery.
     const bool is_standby = failover_.get_status().state.role == CoordinatorRole::kStandby;
     std::optional<CommitProgress> progress = disk_progress_;
-    if (is_standby && disk_progress_ && !is_disk_accepted_) {
-      is_disk_accepted_ = poll_disk_acceptance(*disk_progress_);
+    if ((is_standby || !is_history_confirmed()) && disk_progress_ && !is_disk_accepted_) {
+      is_disk_accepted_ = poll_disk_acceptance(*disk_progress_, is_standby);
       if (is_disk_accepted_) {
         client.reset();
       } else {

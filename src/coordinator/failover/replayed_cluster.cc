@@ -27,6 +27,7 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
     cluster.emplace();
     for (const ClusterNode& node : layout->nodes) cluster->nodes_.push_back({node.host, node.port});
     cluster->node_sets_ = {read_quorum_nodes(*layout), list_nodes_with_replicas(layout->map)};
+    cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();
   }
   call_postgres(CommitTransactionCommand);
@@ -44,13 +45,24 @@ bool ReplayedCluster::has_current_disk(Replies replies, NodeIndex node_index) co
          reply->vote_number >= history_.vote_numbers[node_index];
 }
 
+bool ReplayedCluster::have_witnesses_accepted(Replies replies) const {
+  const auto is_accepted = [&](NodeIndex index) {
+    return index < replies.size() && has_current_disk(replies, index) &&
+           !is_objection(replies[index]);
+  };
+  return has_witness_confirmation_quorum(std::ranges::count_if(witnesses_, is_accepted),
+                                         witnesses_.size());
+}
+
 bool ReplayedCluster::is_disk_accepted(Replies replies) const {
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
     const auto is_accepted = [&](NodeIndex index) { return has_current_disk(replies, index); };
     const size_t accepted_count = std::ranges::count_if(nodes, is_accepted);
     return std::ranges::none_of(nodes,
                                 [&](NodeIndex index) { return is_objection(replies[index]); }) &&
-           has_activation_quorum({accepted_count, count_replies(nodes, replies)}, nodes.size());
+           has_activation_quorum(
+               {accepted_count, count_replies(nodes, replies), have_witnesses_accepted(replies)},
+               nodes.size());
   });
 }
 
@@ -59,12 +71,15 @@ bool ReplayedCluster::is_disk_accepted(Replies replies) const {
 bool ReplayedCluster::is_read_confirmed(Replies replies, const ElectionRecord& record) const {
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
     const auto is_accepted = [&](NodeIndex index) {
+      if (index >= replies.size()) return false;
       const std::optional<DiskCheckReply>& reply = replies[index];
       return reply && !is_objection(reply) && has_current_disk(replies, index) &&
              (count_replies(nodes, replies) == nodes.size() ||
               std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
     };
-    return has_confirmation_quorum(std::ranges::count_if(nodes, is_accepted), nodes.size());
+    return has_confirmation_quorum(std::ranges::count_if(nodes, is_accepted), nodes.size()) &&
+           has_witness_confirmation_quorum(std::ranges::count_if(witnesses_, is_accepted),
+                                           witnesses_.size());
   });
 }
 

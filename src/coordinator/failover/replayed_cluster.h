@@ -24,6 +24,8 @@ class ReplayedCluster {
 
   // Returns whether the node has seen a commit or an epoch that the standby lacks.
   [[nodiscard]] bool is_objection(const std::optional<DiskCheckReply>& reply) const;
+  // Returns whether the witnesses cannot have acknowledged a commit that this disk lacks.
+  [[nodiscard]] bool have_witnesses_accepted(Replies replies) const;
   // Returns whether these nodes would confirm the standby's disk after its promotion.
   [[nodiscard]] bool is_disk_accepted(Replies replies) const;
   // Returns whether no commit can have been acknowledged that the standby lacks.
@@ -35,6 +37,8 @@ class ReplayedCluster {
   std::vector<Voter> nodes_;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets_;
+  // Most of these may store a later commit instead.
+  std::set<NodeIndex> witnesses_;
   ReplayedHistory history_;
 };
 

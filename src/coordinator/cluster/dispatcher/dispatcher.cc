@@ -91,6 +91,7 @@ void run_dispatcher() {
   if (history.epochs.size() == 1) confirm_history();
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
   const std::set<NodeIndex> quorum_nodes = read_quorum_nodes(layout);
+  const std::set<NodeIndex> witnesses = read_witnesses();
   flush_layout(layout, quorum_nodes);
   call_postgres([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
@@ -98,6 +99,7 @@ void run_dispatcher() {
   // Format version 1 stored no commit positions on the nodes, so only the standby can tell more.
   if (layout.is_upgrade_pending && is_standby_required()) allow_half_of_nodes();
   publish_shard_map(layout, quorum_nodes);
+  publish_witnesses({witnesses.begin(), witnesses.end()}, /*are_active=*/false);
   release_all_exclusive_shard_locks();
   ++get_shared_state().dispatcher_start_count;
   MeshOptions options = load_mesh_options();

@@ -22,14 +22,32 @@ namespace {
 
 bool has_mirrored_layout = false;
 
+// By node index.
+using NodeFlags = std::array<bool, kMaxNodeCount>;
+
+NodeFlags make_node_flags(const std::set<NodeIndex>& nodes) {
+  NodeFlags flags{};
+  for (const NodeIndex index : nodes) flags[index] = true;
+  return flags;
+}
+
+std::set<NodeIndex> list_flagged_nodes(const NodeFlags& flags) {
+  std::set<NodeIndex> nodes;
+  for (NodeIndex index = 0; index < kMaxNodeCount; ++index) {
+    if (flags[index]) nodes.insert(index);
+  }
+  return nodes;
+}
+
 // The content of block 0.
 struct Header {
-  static constexpr size_t kFixedFieldCount = 3;
+  static constexpr size_t kFixedFieldCount = 4;
   uint32_t format_version = 0;
   PayloadLocation payload;
   // By node index: the quorum nodes, while they differ from the layout's nodes with replicas.
   // Otherwise all are false, as in the unused bytes after the header of releases up to 0.2.1.
-  std::array<bool, kMaxNodeCount> is_previous_node{};
+  NodeFlags is_previous_node{};
+  NodeFlags is_witness{};
 };
 
 Header read_header() {
@@ -43,11 +61,12 @@ uint64_t flush_header(const Header& header) {
 }
 
 uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes = {}) {
-  Header header{kLayoutFormatVersion,
-                write_payload(kLayoutFileNumber, read_header().payload, serialize(layout))};
-  if (quorum_nodes != list_nodes_with_replicas(layout.map)) {
-    for (const NodeIndex index : quorum_nodes) header.is_previous_node[index] = true;
-  }
+  const Header previous = read_header();
+  Header header{.format_version = kLayoutFormatVersion,
+                .payload = write_payload(kLayoutFileNumber, previous.payload, serialize(layout)),
+                .is_witness = previous.is_witness};
+  if (quorum_nodes != list_nodes_with_replicas(layout.map))
+    header.is_previous_node = make_node_flags(quorum_nodes);
   return flush_header(header);
 }
 
@@ -101,6 +120,7 @@ ClusterLayout load_layout() {
     for (Shard& shard : layout.map.shards) shard.removed_replicas.clear();
     apply_edited_nodes(get_configured_nodes(), layout);
     write_layout(layout);
+    flush_witnesses({});
     std::filesystem::remove(kRestoredLayoutMarkerName);
   }
   if (std::string list; std::getline(std::ifstream(kEditedNodesMarkerName), list) &&
@@ -134,12 +154,16 @@ uint64_t flush_layout(const ClusterLayout& layout, const std::set<NodeIndex>& qu
 }
 
 std::set<NodeIndex> read_quorum_nodes(const ClusterLayout& layout) {
-  const Header header = read_header();
-  std::set<NodeIndex> previous_nodes;
-  for (NodeIndex index = 0; index < kMaxNodeCount; ++index) {
-    if (header.is_previous_node[index]) previous_nodes.insert(index);
-  }
+  const std::set<NodeIndex> previous_nodes = list_flagged_nodes(read_header().is_previous_node);
   return previous_nodes.empty() ? list_nodes_with_replicas(layout.map) : previous_nodes;
+}
+
+std::set<NodeIndex> read_witnesses() { return list_flagged_nodes(read_header().is_witness); }
+
+uint64_t flush_witnesses(const std::set<NodeIndex>& witnesses) {
+  Header header = read_header();
+  header.is_witness = make_node_flags(witnesses);
+  return flush_header(header);
 }
 
 void clear_previous_nodes() {

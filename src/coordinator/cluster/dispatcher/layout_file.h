@@ -33,4 +33,9 @@ std::set<NodeIndex> read_quorum_nodes(const ClusterLayout& layout);
 // Records that the stored layout has taken effect, so that its own nodes are the quorum nodes.
 void clear_previous_nodes();
 
+// Returns the witnesses that a check of this disk must ask.
+std::set<NodeIndex> read_witnesses();
+// Replaces them, and returns the end of the flushed WAL. Precondition: they are not active.
+uint64_t flush_witnesses(const std::set<NodeIndex>& witnesses);
+
 }  // namespace mpp

@@ -183,14 +183,18 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
 }
 
 void NodeSupervisor::run_deferred_activations() {
+  const auto has_accepted = [&](NodeIndex index) { return nodes_[index].has_accepted_disk; };
+  const std::vector<NodeIndex> witnesses = get_witnesses().nodes;
+  const bool have_witnesses_accepted = has_witness_confirmation_quorum(
+      std::ranges::count_if(witnesses, has_accepted), witnesses.size());
   const auto have_confirmed = [&](const std::set<NodeIndex>& listed_nodes) {
-    const size_t accepted_count = std::ranges::count_if(
-        listed_nodes, [&](NodeIndex index) { return nodes_[index].has_accepted_disk; });
+    const size_t accepted_count = std::ranges::count_if(listed_nodes, has_accepted);
     const size_t answered_count = std::ranges::count_if(
         listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
     const bool is_half_enough =
         is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= objection_deadline_;
-    return has_activation_quorum({accepted_count, answered_count}, listed_nodes.size()) ||
+    return has_activation_quorum({accepted_count, answered_count, have_witnesses_accepted},
+                                 listed_nodes.size()) ||
            (is_half_enough && has_upgrade_activation_quorum(accepted_count, listed_nodes.size()));
   };
   // A disk from within a change of the set of nodes may lack a commit of either set.
@@ -213,8 +217,9 @@ void NodeSupervisor::release_node(NodeIndex node_index, const std::string& reaso
 
 void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
   // Another node may be left over from the cluster whose backup was restored here.
-  const bool is_listed =
-      list_nodes_with_replicas().contains(node_index) || list_quorum_nodes().contains(node_index);
+  const bool is_listed = list_nodes_with_replicas().contains(node_index) ||
+                         list_quorum_nodes().contains(node_index) ||
+                         std::ranges::count(get_witnesses().nodes, node_index) > 0;
   if (is_listed && is_superseded(history_, state)) {
     is_superseded_ = true;
     wake_main_thread_();

@@ -45,11 +45,8 @@ ShardControl::ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layo
 }
 
 bool ShardControl::handle_message(const NodeMessage& message) {
-  if (position_request_id_ != 0 && message.control.request_id == position_request_id_) {
-    if (std::holds_alternative<EmptyReply>(message.control.body))
-      position_nodes_.insert(message.node_index);
-    return has_event_ = true;
-  }
+  if (position_request_ && position_request_->handle_message(message)) return has_event_ = true;
+  if (witnesses_.handle_message(message)) return true;
   const bool is_handled = std::visit(
       [&]<typename Body>(const Body& body) {
         if constexpr (std::is_constructible_v<ReplicaReply, std::in_place_type_t<Body>, Body>) {
@@ -76,6 +73,7 @@ std::chrono::milliseconds ShardControl::run_due_work() {
 
   apply_session_requests();
   update_quorum();
+  witnesses_.run_step();
   update_cluster_version();
   controller_.run_step(controller_time_);
   update_nodes();
@@ -203,29 +201,19 @@ uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
 bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
   const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
   if (listed_nodes == list_nodes_with_replicas(layout.map)) return true;
-  if (position_request_id_ == 0) position_request_id_ = supervisor_.allocate_request_id();
-  size_t up_count = 0;
+  if (!position_request_) position_request_.emplace(supervisor_, layout_position_);
+  const size_t up_count = position_request_->send_to_nodes(listed_nodes);
+  const std::set<NodeIndex>& stored_nodes = position_request_->get_stored_nodes();
   // A node with an invalid disk confirms no start, and is activated only after its removal.
-  size_t invalid_count = 0;
-  for (const NodeIndex index : listed_nodes) {
-    if (supervisor_.get_outdated_disk_id(index) != 0 && !position_nodes_.contains(index))
-      ++invalid_count;
-    const uint32_t generation = get_node_status(index).get_generation();
-    if (!get_node_status(index).is_reachable(generation)) continue;
-    ++up_count;
-    if (position_connections_.emplace(index, generation).second) {
-      supervisor_.send({index, generation},
-                       {position_request_id_, StoreCommitPosition{layout_position_}});
-    }
-  }
-  return has_node_set_change_quorum(position_nodes_.size(), invalid_count, listed_nodes.size()) ||
-         (get_control_state().is_minority_accepted && position_nodes_.size() >= up_count);
+  const size_t invalid_count = std::ranges::count_if(listed_nodes, [&](NodeIndex index) {
+    return supervisor_.get_outdated_disk_id(index) != 0 && !stored_nodes.contains(index);
+  });
+  return has_node_set_change_quorum(stored_nodes.size(), invalid_count, listed_nodes.size()) ||
+         (get_control_state().is_minority_accepted && stored_nodes.size() >= up_count);
 }
 
 void ShardControl::write_layout(const ClusterLayout& layout) {
-  position_request_id_ = 0;
-  position_connections_.clear();
-  position_nodes_.clear();
+  position_request_.reset();
   hit_fault_point("shard_map_before_flush");
   call_postgres([] { StartTransactionCommand(); });
   // A backup takes the nodes' snapshots in its pause, and needs the map that belongs to them.

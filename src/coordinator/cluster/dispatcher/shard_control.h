@@ -1,8 +1,6 @@
 #pragma once
 
-#include <set>
-
-#include "coordinator/cluster/dispatcher/node_supervisor.h"
+#include "coordinator/cluster/dispatcher/witness_control.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "engine/control/shard_controller.h"
 
@@ -46,11 +44,8 @@ class ShardControl final : private ControlEnvironment {
   std::vector<std::pair<uint32_t, ReplicaId>> announcements_{kMaxNodeCount};
   // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
   uint64_t layout_position_ = 0;
-  // The request that makes nodes store that position, or 0; the nodes and generations to which it
-  // was sent; and the nodes that have flushed it.
-  uint64_t position_request_id_ = 0;
-  std::set<std::pair<NodeIndex, uint32_t>> position_connections_;
-  std::set<NodeIndex> position_nodes_;
+  std::optional<PositionRequest> position_request_;
+  WitnessControl witnesses_{supervisor_};
   bool lacks_quorum_ = false;
   // When the current series of removal requests began, and the latest of them.
   ControlTime first_removal_request_time_{};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/fault_point.h"
 #include "common/log.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/shared/control_state.h"
@@ -31,6 +32,8 @@ using Clock = std::chrono::steady_clock;
 
 // After this time without enough replies, the remaining nodes are asked too.
 constexpr std::chrono::milliseconds kHedgeDelay{20};
+// After this time without enough replies of the witnesses, all other nodes are asked too.
+constexpr std::chrono::milliseconds kWitnessTimeout{200};
 
 // Returns whether a reply was a success. It is false if the node has gone down meanwhile.
 bool has_succeeded(PendingReply& reply) {
@@ -71,6 +74,11 @@ class PositionRequests {
   bool await_quorum() {
     for (auto quorum_time = start_time_;; receive_replies()) {
       const bool has_timed_out = Clock::now() - start_time_ >= get_peer_timeout();
+      const Witnesses witnesses = get_witnesses();
+      if (witnesses.are_active) {
+        if (has_witness_commit_quorum(count_stored_nodes(witnesses.nodes))) return true;
+        if (try_ask_witnesses(witnesses.nodes)) continue;
+      }
       send_requests();
       if (stored_count_ >= preferred_count_) return true;
       if ((stored_count_ >= required_count_ || get_control_state().is_minority_accepted) &&
@@ -91,24 +99,47 @@ class PositionRequests {
   }
 
  private:
+  [[nodiscard]] size_t count_stored_nodes(const auto& nodes) const {
+    return std::ranges::count_if(nodes,
+                                 [&](NodeIndex index) { return stored_nodes_.contains(index); });
+  }
+
+  void ask_node(NodeIndex index) {
+    if (stored_nodes_.contains(index) || !is_node_up(index) ||
+        !asked_connections_.emplace(index, get_node_status(index).get_generation()).second)
+      return;
+    try {
+      replies_.insert_or_assign(index, PendingReply(index, StoreCommitPosition{position_}));
+    } catch (const Error&) {
+      // The node counts as down until its next connection.
+    }
+  }
+
+  // Returns whether the replies of enough witnesses can still be expected.
+  bool try_ask_witnesses(std::span<const NodeIndex> witnesses) {
+    const auto are_enough_asked = [&] {
+      return has_witness_commit_quorum(std::ranges::count_if(witnesses, [&](NodeIndex index) {
+        return stored_nodes_.contains(index) || replies_.contains(index);
+      }));
+    };
+    const Clock::duration elapsed = Clock::now() - start_time_;
+    for (const NodeIndex index : witnesses) {
+      if (elapsed >= kHedgeDelay || !are_enough_asked()) ask_node(index);
+    }
+    return elapsed < kWitnessTimeout && are_enough_asked();
+  }
+
   void send_requests() {
     const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
     required_count_ = get_commit_quorum_size(listed_nodes.size());
     preferred_count_ =
         get_preferred_commit_quorum_size(listed_nodes.size(), is_standby_configured());
-    stored_count_ = std::ranges::count_if(
-        stored_nodes_, [&](NodeIndex index) { return listed_nodes.contains(index); });
+    stored_count_ = count_stored_nodes(listed_nodes);
     const bool is_hedging = Clock::now() - start_time_ >= kHedgeDelay;
     const auto send_request = [&](NodeIndex index) {
-      if (stored_count_ + (is_hedging ? 0 : replies_.size()) >= preferred_count_ ||
-          !listed_nodes.contains(index) || stored_nodes_.contains(index) || !is_node_up(index) ||
-          !asked_connections_.emplace(index, get_node_status(index).get_generation()).second)
-        return;
-      try {
-        replies_.insert_or_assign(index, PendingReply(index, StoreCommitPosition{position_}));
-      } catch (const Error&) {
-        // The node counts as down until its next connection.
-      }
+      if (stored_count_ + (is_hedging ? 0 : replies_.size()) < preferred_count_ &&
+          listed_nodes.contains(index))
+        ask_node(index);
     };
     std::ranges::for_each(participants_, send_request);
     std::ranges::for_each(listed_nodes, send_request);
@@ -178,6 +209,7 @@ void store_commit_position(uint64_t position, std::span<const NodeIndex> partici
       !wait_for_standby(position, std::chrono::milliseconds(0)))
     return;
   try {
+    hit_fault_point("commit_before_position");
     if (PositionRequests(position, participants).await_quorum()) return;
   } catch (const std::exception&) {
     // The dispatcher has not published a map.

@@ -1,7 +1,8 @@
 #pragma once
 
-// A commit is acknowledged only when half of the nodes that hold replicas know its position. A
-// started coordinator asks more than half, so it meets one that detects a disk without the commit.
+// A commit is acknowledged only when most witnesses, or half of the nodes that hold replicas, know
+// its position. A started coordinator asks enough of both, so it meets a node that detects a disk
+// without the commit.
 
 #include <cstdint>
 #include <span>

@@ -5,6 +5,8 @@
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/view_rows.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
@@ -89,6 +91,15 @@ void write_live_snapshots(RowWriter write_row) {
   }
 }
 
+void write_witnesses(RowWriter write_row) {
+  if (get_control_state().published_map.get_version() == 0) return;
+  const Witnesses witnesses = get_witnesses();
+  for (const NodeIndex index : witnesses.nodes) {
+    if (index < get_node_count())
+      write_row({make_node_name(index), BoolGetDatum(witnesses.are_active)});
+  }
+}
+
 }  // namespace
 }  // namespace mpp
 
@@ -117,6 +128,9 @@ Datum mpp_get_retained_bytes(PG_FUNCTION_ARGS) {
   if (mpp::get_node_role() != mpp::NodeRole::kCoordinator) PG_RETURN_NULL();
   return UInt64GetDatum(mpp::call_cpp([&] { return mpp::measure_retained_bytes(fcinfo); }));
 }
+
+PG_FUNCTION_INFO_V1(mpp_get_witnesses);
+Datum mpp_get_witnesses(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_witnesses); }
 
 PG_FUNCTION_INFO_V1(mpp_get_live_snapshots);
 Datum mpp_get_live_snapshots(PG_FUNCTION_ARGS) {

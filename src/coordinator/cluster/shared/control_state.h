@@ -7,6 +7,7 @@
 
 #include <chrono>
 
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shared_message.h"
 #include "engine/control/control_summary.h"
 
@@ -19,6 +20,7 @@ struct PublishedMap {
   std::vector<NodeIndex> quorum_nodes;
   bool may_have_had_more_nodes = false;
   uint32_t cluster_version = 0;
+  Witnesses witnesses;
 };
 
 struct ControlState {

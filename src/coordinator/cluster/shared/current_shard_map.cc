@@ -71,12 +71,22 @@ const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes
 bool may_cluster_have_shrunk() { return get_published_map()->may_have_had_more_nodes; }
 
 void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes) {
+  const std::shared_ptr<const PublishedMap> previous = read_cache().published;
   get_control_state().published_map.write_value({layout.map,
                                                  layout.nodes,
                                                  {quorum_nodes.begin(), quorum_nodes.end()},
                                                  may_have_had_more_nodes(layout),
-                                                 layout.cluster_version});
+                                                 layout.cluster_version,
+                                                 previous ? previous->witnesses : Witnesses()});
   read_cache();
+}
+
+Witnesses get_witnesses() { return get_published_map()->witnesses; }
+
+void publish_witnesses(std::vector<NodeIndex> nodes, bool are_active) {
+  PublishedMap published = *get_published_map();
+  published.witnesses = {std::move(nodes), are_active};
+  get_control_state().published_map.write_value(published);
 }
 
 std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map) {

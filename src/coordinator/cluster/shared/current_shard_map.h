@@ -21,6 +21,14 @@ std::set<NodeIndex> list_quorum_nodes();
 // Returns whether fewer than half of those nodes are up.
 bool are_most_nodes_down();
 
+struct Witnesses {
+  // None, or the kWitnessCount nodes that a check of the coordinator's disk must ask.
+  std::vector<NodeIndex> nodes;
+  // Whether they suffice for a commit whose record was flushed before this was read.
+  bool are_active = false;
+};
+Witnesses get_witnesses();
+
 // Returns the newest published node list, or the configured one before the first map. After a call
 // of any of these functions, get_data_nodes() has every node of the result.
 const std::vector<ClusterNode>& get_cluster_nodes();
@@ -30,5 +38,7 @@ bool may_cluster_have_shrunk();
 
 // For the dispatcher's main thread. Precondition: `layout` is durable, also on the standby.
 void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes);
+// For the dispatcher's main thread. Precondition: a map is published.
+void publish_witnesses(std::vector<NodeIndex> nodes, bool are_active);
 
 }  // namespace mpp

@@ -78,7 +78,9 @@ void require_current_history() {
         sqlstate::kConnectionFailure,
         fmt::format("most data nodes have not confirmed this coordinator's disk since its start{}",
                     describe_unavailable_node()),
-        {},
+        get_control_state().published_map.get_version() == 0 || get_witnesses().nodes.empty()
+            ? ""
+            : "The confirmation also needs two of the nodes in mpp.witnesses.",
         "Start the nodes that mpp.nodes shows as down. If they are lost, run \"mppctl "
         "start --force\".");
   }

@@ -1,0 +1,137 @@
+"""In a large cluster, four witnesses store a commit's position, and every disk check meets one."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from harness import run_mppctl, wait_until
+from harness.accounts import run_in_background
+from harness.shards import wait_for_witnesses
+
+NODE_COUNT = 9
+SETTINGS = {"mpp.peer_timeout": "3s"}
+NOTE = "INSERT INTO notes VALUES (1)"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(NODE_COUNT, SETTINGS)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    wait_for_witnesses(cluster, cluster.data_nodes[:5])
+    return cluster
+
+
+def start_nodes(cluster, nodes, *options):
+    selection = [f"--node={node.name}" for node in nodes]
+    run_mppctl("start", "--dir", cluster.directory, *selection, *options, check=False)
+
+
+def copy_disk_before_commit(cluster, lost_nodes):
+    """Returns a disk that lacks only one commit. `lost_nodes` are killed before that commit."""
+    coordinator = cluster.coordinator
+    with cluster.connect(autocommit=False) as connection:
+        connection.execute(NOTE)
+        # This commit makes the id of the open transaction durable.
+        cluster.execute("CREATE SCHEMA later")
+        # The dispatcher then neither informs other nodes nor replaces the witnesses.
+        coordinator.arm_fault("resolver_before_round", "pause")
+        coordinator.wait_for_fault("resolver_before_round")
+        old_disk = coordinator.copy_disk()
+        for node in lost_nodes:
+            node.kill()
+    cluster.kill()
+    coordinator.disarm_all_faults()
+    return old_disk
+
+
+def wait_for_answers(cluster, answer_count):
+    query = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'is empty|waits for most' OR state = 'up'"
+    wait_until(lambda: len(cluster.execute(query)) == answer_count)
+
+
+def test_majority_with_one_witness_does_not_confirm_an_old_disk(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    # Four nodes are fewer than half, so only the witnesses can acknowledge the commit.
+    coordinator.arm_fault("resolver_before_round", "pause")
+    coordinator.wait_for_fault("resolver_before_round")
+    old_disk = coordinator.copy_disk()
+    connection = cluster.connect()
+    coordinator.arm_fault("commit_before_position", "pause")
+    commit = run_in_background(connection.execute, NOTE)
+    coordinator.wait_for_fault("commit_before_position")
+    for node in nodes[4:]:
+        node.kill()
+    coordinator.disarm_fault("commit_before_position")
+    commit.result()
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    coordinator.disarm_all_faults()
+    start_nodes(cluster, [coordinator, *nodes[4:]])
+    wait_for_answers(cluster, 5)
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+    assert cluster.execute("TABLE mpp.witnesses") == [(node.name, False) for node in nodes[:5]]
+
+    # Nor does it after the witnesses have answered with empty disks.
+    for node in nodes[:4]:
+        shutil.rmtree(node.data_directory)
+    start_nodes(cluster, nodes[:4], "--timeout=3")
+    wait_for_answers(cluster, NODE_COUNT)
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+    start_nodes(cluster, [coordinator], "--force")
+    wait_for_witnesses(cluster, nodes[4:])
+    cluster.execute(NOTE)
+
+
+def test_commit_without_its_witnesses_is_known_to_half_of_the_nodes(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    coordinator.restore_disk(copy_disk_before_commit(cluster, nodes[:4]))
+    coordinator.disarm_all_faults()
+    start_nodes(cluster, [coordinator, *nodes[:4], nodes[8]])
+    with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
+        cluster.execute("TABLE notes")
+
+
+def test_lost_witnesses_are_replaced_and_no_longer_needed_for_a_start(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    with nodes[0].pause(), nodes[1].pause():
+        cluster.execute(NOTE)
+    for node in nodes[:4]:
+        node.kill()
+    cluster.execute(NOTE)
+    wait_for_witnesses(cluster, nodes[4:])
+    coordinator.kill()
+    start_nodes(cluster, [coordinator])
+    assert cluster.execute("TABLE notes") == [(1,), (1,)]
+
+
+@pytest.mark.parametrize("survivor_name", ["coordinator", "standby"])
+def test_restarted_server_wins_an_election_only_with_two_witnesses(start_cluster, survivor_name):
+    delays = {"mpp.promotion_delay": 0, "mpp.detachment_delay": 0}
+    cluster = start_cluster(NODE_COUNT, SETTINGS | delays)
+    standby, nodes = cluster.add_standby(), cluster.data_nodes
+    survivor = standby if survivor_name == "standby" else cluster.coordinator
+    cluster.execute(f"CREATE TABLE notes (id int) USING heap; {NOTE}")
+    wait_for_witnesses(cluster, nodes[:5])
+    query = "SELECT voter_count FROM mpp.standby"
+    wait_until(lambda: cluster.fetch_value(query, standby) == NODE_COUNT)
+    for name in delays:
+        cluster.execute(f"ALTER SYSTEM SET {name} = '50ms'", survivor)
+    with cluster.coordinator.pause():
+        standby.kill()
+        for node in nodes[:4]:
+            node.kill()
+        cluster.coordinator.kill()
+    log_offset = len(survivor.read_log())
+    start_nodes(cluster, [survivor], "--timeout=3")
+    wait_until(lambda: cluster.execute("SELECT 1", survivor), ignored_errors=(psycopg.Error,))
+    # This takes mpp.peer_timeout, which is many times the delay of the election.
+    with pytest.raises(psycopg.OperationalError):
+        cluster.execute("TABLE notes", survivor)
+    log = survivor.read_log()[log_offset:]
+    assert "is being promoted" not in log
+    assert "commits without a standby" not in log
+    start_nodes(cluster, nodes[:1], "--timeout=3")
+    wait_until(lambda: cluster.execute(NOTE, survivor) == [], ignored_errors=(psycopg.Error,))
