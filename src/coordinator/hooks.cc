@@ -24,6 +24,8 @@
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/ddl/unlogged_tables.h"
 #include "coordinator/ddl/utility_statement.h"
+#include "coordinator/derived/catalog/write_protection.h"
+#include "coordinator/derived/copy_ddl/copy_statements.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/replay_wait.h"
 #include "coordinator/failover/result_gate.h"
@@ -65,6 +67,7 @@ struct {
   get_relation_info_hook_type describe_relation;
   set_rel_pathlist_hook_type set_relation_paths;
   set_join_pathlist_hook_type set_join_paths;
+  ExecutorCheckPerms_hook_type check_permissions;
   ExecutorStart_hook_type start_executor;
   ExecutorRun_hook_type run_executor;
   ExecutorFinish_hook_type finish_executor;
@@ -152,6 +155,12 @@ void set_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelO
                     ::JoinType type, JoinPathExtraData* extra) {
   call_if_set(previous_hooks.set_join_paths, root, join, outer, inner, type, extra);
   keep_target_order(root, join, outer, inner, type, extra);
+}
+
+bool check_permissions(List* range_table, List* permissions, bool should_report_error) {
+  return check_derived_writes(permissions, should_report_error) &&
+         (previous_hooks.check_permissions == nullptr ||
+          previous_hooks.check_permissions(range_table, permissions, should_report_error));
 }
 
 void start_executor(QueryDesc* query, int flags) {
@@ -246,6 +255,8 @@ void run_postgres_utility(UtilityCall call) {
   register_held_snapshots();
 }
 
+void run_table_ddl(UtilityCall call) { run_ddl_statement(call, run_postgres_utility); }
+
 void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      ::QueryEnvironment* environment, DestReceiver* receiver,
@@ -260,7 +271,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                              [](UtilityCall adapted_call) {
                                run_copy_statement(adapted_call, [](UtilityCall call) {
                                  adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-                                   run_ddl_statement(ddl_call, run_postgres_utility);
+                                   run_copy_ddl(ddl_call, run_table_ddl);
                                  });
                                });
                              });
@@ -277,9 +288,9 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   }
   if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
   note_object_access(access, class_oid, object_oid, column_number);
-  if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0) {
-    update_local_label(object_oid);
-  }
+  if (class_oid != RelationRelationId || column_number != 0) return;
+  if (access == OAT_POST_CREATE) update_local_label(object_oid);
+  note_derived_relation_access(access, object_oid);
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
@@ -338,6 +349,7 @@ void initialize_statements() {
                     std::exchange(get_relation_info_hook, describe_relation),
                     std::exchange(set_rel_pathlist_hook, set_relation_paths),
                     std::exchange(set_join_pathlist_hook, set_join_paths),
+                    std::exchange(ExecutorCheckPerms_hook, check_permissions),
                     std::exchange(ExecutorStart_hook, start_executor),
                     std::exchange(ExecutorRun_hook, run_executor),
                     std::exchange(ExecutorFinish_hook, finish_executor),

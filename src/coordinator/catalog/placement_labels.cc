@@ -12,8 +12,10 @@
 
 extern "C" {
 #include "catalog/objectaddress.h"
+#include "commands/defrem.h"
 #include "commands/seclabel.h"
 #include "utils/inval.h"
+#include "utils/varlena.h"
 }
 
 namespace mpp {
@@ -102,6 +104,22 @@ void write_placement_labels(Relation relation, const PlacementLabels& labels) {
     write_label(relation_oid, column, format_column_label(labels, column));
   }
   call_postgres([&] { CacheInvalidateRelcache(relation); });
+}
+
+std::vector<std::string> parse_column_names(DefElem* definition, std::string_view option_name) {
+  const char* text = call_postgres([&] { return defGetString(definition); });
+  List* names = NIL;
+  if (!call_postgres([&] { return SplitIdentifierString(pstrdup(text), ',', &names); }) ||
+      names == NIL) {
+    throw Error(sqlstate::kInvalidParameterValue,
+                fmt::format("invalid value for option \"{}\": \"{}\"", option_name, text), "",
+                "Give column names separated by commas.");
+  }
+  std::vector<std::string> column_names;
+  for (int index = 0; index < list_length(names); ++index) {
+    column_names.emplace_back(static_cast<const char*>(list_nth(names, index)));
+  }
+  return column_names;
 }
 
 void check_label_syntax(int column_number, std::string_view label) {

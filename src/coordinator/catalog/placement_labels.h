@@ -6,12 +6,14 @@
 //   table label:   replicated | distributed_by_key; a heap table has `local` (ddl/dump_restore.h)
 //   column label:  distributed_by=POSITION, order_by=POSITION, or both separated by a space
 
+#include <string>
 #include <vector>
 
 #include "postgres/server.h"
 #include "storage/schema.h"
 
 extern "C" {
+#include "nodes/parsenodes.h"
 #include "utils/rel.h"
 }
 
@@ -32,6 +34,9 @@ struct PlacementLabels {
 PlacementLabels read_placement_labels(Oid relation_oid, int attribute_count);
 // Does not move any row. Takes effect at the next command counter increment.
 void write_placement_labels(Relation relation, const PlacementLabels& labels);
+
+// Splits the value of an option at its commas. `option_name` is for the error message.
+std::vector<std::string> parse_column_names(DefElem* definition, std::string_view option_name);
 
 // Throws if `label` is not valid for a column or, with column_number 0, for a table.
 void check_label_syntax(int column_number, std::string_view label);

@@ -9,6 +9,7 @@
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/ddl/unlogged_tables.h"
+#include "coordinator/derived/catalog/copy_definition.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
@@ -22,6 +23,7 @@ extern "C" {
 #include "catalog/pg_publication_namespace_d.h"
 #include "catalog/pg_publication_rel_d.h"
 #include "catalog/toasting.h"
+#include "commands/defrem.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
@@ -192,10 +194,12 @@ void DdlStatement::inspect_new_index(Oid index_oid) {
     return;
   }
   call_postgres([&] {
+    if (index->rd_rel->relam == get_am_oid(kCopyAccessMethodName, true)) return;
     ereport(NOTICE,
             errmsg("index \"%s\" is recorded but not built, because \"%s\" is a distributed table",
                    RelationGetRelationName(index.get()), RelationGetRelationName(table.get())),
-            errhint("Use mpp.order_by to let scans skip rows by a column."));
+            errhint("Use mpp.order_by to let scans skip rows by a column, or CREATE INDEX ... "
+                    "USING mpp_copy for a copy that is distributed and sorted by it."));
   });
 }
 

@@ -7,7 +7,6 @@
 extern "C" {
 #include "commands/defrem.h"
 #include "parser/parse_relation.h"
-#include "utils/varlena.h"
 }
 
 namespace mpp {
@@ -20,23 +19,6 @@ constexpr std::string_view kUndefinedColumn = "42703";
 bool is_placement_option(const DefElem* definition) {
   return definition->defnamespace != nullptr &&
          std::string_view(definition->defnamespace) == kLabelProvider;
-}
-
-std::vector<std::string> parse_column_names(DefElem* definition) {
-  const char* text = call_postgres([&] { return defGetString(definition); });
-  List* names = NIL;
-  if (!call_postgres([&] { return SplitIdentifierString(pstrdup(text), ',', &names); }) ||
-      names == NIL) {
-    throw Error(
-        sqlstate::kInvalidParameterValue,
-        fmt::format("invalid value for option \"mpp.{}\": \"{}\"", definition->defname, text), "",
-        "Give column names separated by commas.");
-  }
-  std::vector<std::string> column_names;
-  for (int index = 0; index < list_length(names); ++index) {
-    column_names.emplace_back(static_cast<const char*>(list_nth(names, index)));
-  }
-  return column_names;
 }
 
 template <typename T>
@@ -55,7 +37,8 @@ void parse_option(DefElem* definition, bool is_reset, PlacementOptions& options)
   }
   if (name == "distributed_by" || name == "order_by") {
     set_option(definition, name == "order_by" ? options.order_by : options.distributed_by,
-               is_reset ? std::vector<std::string>() : parse_column_names(definition));
+               is_reset ? std::vector<std::string>()
+                        : parse_column_names(definition, fmt::format("mpp.{}", name)));
   } else if (name == "replicated") {
     set_option(definition, options.is_replicated,
                !is_reset && call_postgres([&] { return defGetBoolean(definition); }));

@@ -89,27 +89,32 @@ void check_read_partitions(const InheritanceLinks& links) {
   }
 }
 
+// Sees all commands of the current transaction.
+std::optional<SnapshotEntry> find_entry(const SnapshotEntries& entries, const SnapshotKey& key,
+                                        DistributedSnapshot snapshot = {.xmax = UINT64_MAX}) {
+  const TransactionContext reader{
+      .gxid = get_own_gxid(), .command_id = InvalidCommandId, .snapshot = std::move(snapshot)};
+  for (const SnapshotEntry& entry : entries) {
+    if (entry.key == key && entry.is_visible(reader)) return entry;
+  }
+  return std::nullopt;
+}
+
 // Locks `key`, and returns its newest entry unless that is dropped.
 std::optional<SnapshotEntry> lock_current_entry(const SnapshotKey& key) {
   lock_snapshot_key(key);
   const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
-  const auto find_entry = [&](DistributedSnapshot snapshot) {
-    const TransactionContext reader{
-        .gxid = get_own_gxid(), .command_id = InvalidCommandId, .snapshot = std::move(snapshot)};
-    return std::ranges::find_if(
-        *entries, [&](const auto& entry) { return entry.key == key && entry.is_visible(reader); });
-  };
-  const auto current = find_entry({.xmax = UINT64_MAX});
+  std::optional<SnapshotEntry> current = find_entry(*entries, key);
   if (IsolationUsesXactSnapshot() &&
-      current != find_entry(make_lookup_context(call_postgres(GetTransactionSnapshot)).snapshot)) {
+      current != find_entry(*entries, key,
+                            make_lookup_context(call_postgres(GetTransactionSnapshot)).snapshot)) {
     throw Error(
         sqlstate::kSerializationFailure,
         fmt::format("could not serialize access due to a concurrent change of snapshot \"{}\"",
                     key.name),
         {}, "Retry the transaction.");
   }
-  if (current == entries->end()) return std::nullopt;
-  return *current;
+  return current;
 }
 
 // A snapshot that another transaction is dropping still counts, because that drop may roll back.
@@ -188,6 +193,15 @@ void drop_retained_snapshot(const SnapshotKey& key,
   if (!entry) throw_undefined_snapshot(key.name);
   check_entry(*entry);
   drop_entries({&key, 1});
+}
+
+std::optional<SnapshotEntry> lock_latest_snapshot(const SnapshotKey& key) {
+  lock_snapshot_key(key);
+  return find_entry(*read_retained_snapshots(), key);
+}
+
+void drop_latest_snapshot(const SnapshotKey& key) {
+  if (lock_latest_snapshot(key)) drop_entries({&key, 1});
 }
 
 void drop_database_snapshots(Oid database_oid) {

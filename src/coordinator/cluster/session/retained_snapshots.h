@@ -44,6 +44,12 @@ void drop_retained_snapshot(
     const SnapshotKey& key,
     absl::FunctionRef<void(const SnapshotEntry&)> check_entry = [](const SnapshotEntry&) {});
 
+// Locks `key` as create_retained_snapshot() does, and returns its newest entry unless that is
+// dropped. Like a catalog lookup, it ignores the transaction's snapshot.
+std::optional<SnapshotEntry> lock_latest_snapshot(const SnapshotKey& key);
+// Drops that entry, if there is one.
+void drop_latest_snapshot(const SnapshotKey& key);
+
 // Drops the snapshots of every kind.
 void drop_database_snapshots(Oid database_oid);
 

@@ -20,7 +20,8 @@ namespace mpp {
 
 // Each kind has its own namespace in each database.
 enum class SnapshotKind : uint8_t {
-  kNamed,  // Created by mpp.create_snapshot().
+  kNamed,        // Created by mpp.create_snapshot().
+  kDerivedBase,  // The base of a derived table. Its name is the oid of the index or view.
 };
 
 struct SnapshotKey {

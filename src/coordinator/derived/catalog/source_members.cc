@@ -1,0 +1,67 @@
+#include "coordinator/derived/catalog/source_members.h"
+
+#include <algorithm>
+
+#include "coordinator/catalog/storage_file.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "catalog/pg_inherits.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Returns the predicate of a sentence about `member`, or null.
+const char* find_unsupported_property(Relation member) {
+  const FormData_pg_class& entry = *member->rd_rel;
+  if (entry.relpersistence == RELPERSISTENCE_TEMP) return "is temporary";
+  if (entry.relpersistence == RELPERSISTENCE_UNLOGGED) return "is unlogged";
+  if (entry.relkind == RELKIND_PARTITIONED_TABLE) return nullptr;
+  if (entry.relkind == RELKIND_MATVIEW) return "is a materialized view";
+  return is_distributed_table(member) ? nullptr : "is not a distributed table";
+}
+
+}  // namespace
+
+SourceInspection inspect_source(Oid table_oid) {
+  const OpenRelation table(table_oid);
+  const List* member_oids =
+      call_postgres([&] { return find_all_inheritors(table_oid, AccessShareLock, nullptr); });
+  if (list_length(member_oids) > 1 && table->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) {
+    return {{table_oid},
+            fmt::format("\"{}\" has inheritance children", RelationGetRelationName(table))};
+  }
+  DerivedSource source{table_oid};
+  foreach_oid(member_oid, member_oids) {
+    const OpenRelation member(member_oid, NoLock);
+    if (const char* property = find_unsupported_property(member.get()))
+      return {{table_oid}, fmt::format("\"{}\" {}", RelationGetRelationName(member), property)};
+    if (member->rd_rel->relkind != RELKIND_PARTITIONED_TABLE)
+      source.members.push_back({member_oid, describe_table(member.get())->schema.storage_id});
+  }
+  std::ranges::sort(source.members, {}, &SourceMember::table_oid);
+  return {std::move(source)};
+}
+
+std::optional<std::string> find_missing_history(const DerivedSource& recorded,
+                                                const DerivedSource& current,
+                                                const DistributedSnapshot& base) {
+  const auto get_name = [](Oid oid) { return call_postgres([&] { return get_rel_name(oid); }); };
+  size_t remaining_count = 0;
+  for (const SourceMember& member : current.members) {
+    const auto old_members =
+        std::ranges::equal_range(recorded.members, member.table_oid, {}, &SourceMember::table_oid);
+    remaining_count += old_members.size();
+    if (!old_members.empty() && old_members.front() != member)
+      return fmt::format("\"{}\" was truncated or rewritten", get_name(member.table_oid));
+    if (old_members.empty() && base.is_finished(get_creator_gxid(member.storage_id)))
+      return fmt::format("\"{}\" was attached", get_name(member.table_oid));
+  }
+  if (remaining_count == recorded.members.size()) return std::nullopt;
+  return fmt::format("a partition of \"{}\" was detached or dropped", get_name(current.table_oid));
+}
+
+}  // namespace mpp

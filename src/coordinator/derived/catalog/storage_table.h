@@ -1,0 +1,39 @@
+#pragma once
+
+// The hidden table that holds the rows of a derived table. Functions throw Error or PostgresError.
+
+#include <string>
+#include <vector>
+
+#include "coordinator/catalog/placement_labels.h"
+
+namespace mpp {
+
+// pg_dump omits a schema with this prefix. No role has the USAGE privilege on it.
+inline constexpr char kStorageSchemaName[] = "pg_mpp_derived";
+
+struct StorageTableColumn {
+  std::string name;
+  // A domain is stored as its base type.
+  Oid type_oid = InvalidOid;
+  int32_t type_modifier = -1;
+  Oid collation_oid = InvalidOid;
+};
+
+struct StorageDefinition {
+  std::vector<StorageTableColumn> columns;
+  // Column `index` has the number `index + 1`. The creator calls check_placement() on the result.
+  PlacementLabels placement;
+};
+
+// C-style code.
+bool is_storage_table(Oid relation_oid);
+
+// Creates a table with an internal dependency on the relation `object_oid`, and returns its oid.
+Oid create_storage_table(Oid object_oid, const StorageDefinition& definition);
+StorageDefinition describe_storage_table(Oid storage_oid);
+StorageTableColumn describe_storage_column(Relation table, ColumnNumber column);
+// Drops each storage table that depends on the relation `object_oid`.
+void drop_storage_tables(Oid object_oid);
+
+}  // namespace mpp
