@@ -29,6 +29,8 @@ struct TableInfo {
   std::vector<std::vector<ColumnNumber>> unique_keys;
   double row_count = 0;
   std::map<ColumnNumber, ColumnStatistics> column_statistics;
+  // The order of the rows in each shard.
+  std::vector<ColumnNumber> sort_columns;
 
   // Turns the description of the table's current rows into that of `versions`.
   void apply_version_range(const VersionRange& versions);
@@ -65,6 +67,8 @@ struct OptimizerOptions {
   BroadcastHistory* broadcast_history = nullptr;
   // The plan will not run, so the history is only read.
   bool is_only_explained = false;
+  // The caller starts again without copies and views after kSnapshotTooOld or an evaluation error.
+  bool may_read_derived_tables = false;
 };
 
 struct OptimizerInput {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "planner/optimizer.h"
+#include "planner/optimizer_input.h"
 #include "postgres/server.h"
 #include "storage/schema.h"
 #include "transaction/snapshot.h"

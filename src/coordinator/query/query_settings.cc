@@ -33,6 +33,8 @@ constexpr config_enum_entry kAutomaticSwitchValues[] = {
 
 bool enable_query_pushdown = true;
 bool enable_cached_broadcasts = true;
+bool enable_view_rewrite = true;
+bool force_view_rewrite = false;
 int order_sent_rows = kAuto;
 int session_memory_limit_kb;
 int consolidated_node_count;
@@ -61,6 +63,13 @@ void define_query_settings() {
       "Lets the data nodes keep copies of small partitioned tables.",
       "A join that recurs while its table is unchanged then needs no exchange.",
       &enable_cached_broadcasts, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      "mpp.enable_view_rewrite", "Lets queries read copies and incremental views of their tables.",
+      nullptr, &enable_view_rewrite, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("mpp.force_view_rewrite",
+                           "Reads a matching copy or incremental view whatever its cost.",
+                           "Intended for tests.", &force_view_rewrite, false, PGC_USERSET,
+                           GUC_EXPLAIN, nullptr, nullptr, nullptr);
   DefineCustomEnumVariable(
       "mpp.order_sent_rows", "Orders repartitioned rows by key, which takes time and saves bytes.",
       "With auto, they are ordered if the data nodes are on several hosts.", &order_sent_rows,
@@ -97,6 +106,10 @@ std::string_view get_node_libraries() { return node_libraries; }
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 
 bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts && is_join_cache_enabled(); }
+
+bool is_view_rewrite_enabled() { return enable_view_rewrite; }
+
+bool is_view_rewrite_forced() { return force_view_rewrite; }
 
 bool should_order_sent_rows() {
   if (order_sent_rows != kAuto) return order_sent_rows == kOn;

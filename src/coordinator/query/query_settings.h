@@ -15,6 +15,11 @@ bool is_query_pushdown_enabled();
 // mpp.enable_cached_broadcasts and mpp.enable_join_cache: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 
+// mpp.enable_view_rewrite: whether queries may read copies and incremental views.
+bool is_view_rewrite_enabled();
+// mpp.force_view_rewrite: whether they do so regardless of the cost.
+bool is_view_rewrite_forced();
+
 // mpp.order_sent_rows. By default, it is true if the data nodes are on several hosts.
 bool should_order_sent_rows();
 

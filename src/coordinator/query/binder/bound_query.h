@@ -9,6 +9,7 @@
 
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "execution/plan.h"
+#include "planner/derived/derived_table_report.h"
 
 extern "C" {
 #include "nodes/execnodes.h"
@@ -88,6 +89,8 @@ struct BoundQuery {
   bool has_security_barrier_view = false;
   // multiplies_rows() holds for the root. Set only if the reader may stop early.
   bool has_multiplied_rows = false;
+  // Set by optimize_bound_query().
+  DerivedTableReport derived_tables;
 };
 
 struct ExecutionBinding {

@@ -7,10 +7,7 @@
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/node_client.h"
-#include "coordinator/cluster/shared/admission.h"
 #include "coordinator/query/binder/plan_builder.h"
-#include "coordinator/query/query_settings.h"
-#include "planner/optimizer.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
 
@@ -134,10 +131,11 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, Sna
                                  bool is_joined) {
   const std::shared_ptr<const TableDescriptor> descriptor =
       describe_visible_table(relation, snapshot);
-  TableInfo info{.placement = descriptor->placement,
-                 .distribution_columns = descriptor->distribution_columns,
-                 .row_count = is_joined ? estimate_joined_table_rows(relation)
-                                        : estimate_table_rows(relation)};
+  TableInfo info{
+      .placement = descriptor->placement,
+      .distribution_columns = descriptor->distribution_columns,
+      .row_count = is_joined ? estimate_joined_table_rows(relation) : estimate_table_rows(relation),
+      .sort_columns = descriptor->schema.order_by};
   // An old snapshot can see the transaction's own row beside a deleted one with the same key.
   const bool are_keys_unique =
       !IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny());
@@ -335,34 +333,29 @@ double estimate_table_rows(Relation relation) {
   });
 }
 
-void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options) {
-  OptimizerInput input{.options = options,
-                       .node_count = get_node_count(),
-                       .can_all_nodes_read_replicated_tables =
-                           can_all_nodes_read_replicated_tables(options.is_result_stored),
-                       .running_query_count = estimate_running_query_count(),
-                       .consolidated_node_count = get_consolidated_node_count(),
-                       .are_sent_bytes_costly = should_order_sent_rows()};
-  bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
+void describe_new_tables(BoundQuery& bound, Snapshot snapshot, std::vector<TableInfo>& infos) {
+  if (infos.size() == bound.tables.size()) return;
   bool is_joined = false;
   visit_roots(bound.plan, [&](PlanNode& root) {
     visit_plan(root, [&](PlanNode& node) {
       is_joined |= std::holds_alternative<JoinOperator>(node.operation);
     });
   });
-  for (BoundTable& table : bound.tables) {
+  for (BoundTable& table : std::span(bound.tables).subspan(infos.size())) {
     const OpenRelation relation(table.relation_oid);
     const OpenRelation named_table(table.named_oid);
     table.has_hidden_rows = call_postgres(
         [&] { return has_hidden_rows(named_table.get(), bound.has_security_barrier_view); });
-    input.tables.push_back(table.partition_oids.empty()
-                               ? describe_scanned_table(relation.get(), table, snapshot, is_joined)
-                               : describe_partitions(table, snapshot));
-    input.tables.back().apply_version_range(table.versions);
+    infos.push_back(table.partition_oids.empty()
+                        ? describe_scanned_table(relation.get(), table, snapshot, is_joined)
+                        : describe_partitions(table, snapshot));
+    infos.back().apply_version_range(table.versions);
   }
-  PostgresSelectivityEstimator estimator(bound.tables, input.tables);
-  input.estimator = &estimator;
-  bound.plan = optimize_plan(std::move(bound.plan), input);
+}
+
+std::unique_ptr<SelectivityEstimator> make_selectivity_estimator(
+    const std::vector<BoundTable>& tables, const std::vector<TableInfo>& infos) {
+  return std::make_unique<PostgresSelectivityEstimator>(tables, infos);
 }
 
 }  // namespace mpp

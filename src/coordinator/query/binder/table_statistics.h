@@ -14,7 +14,12 @@ namespace mpp {
 // Also works for a table that was never analyzed. Returns 0 for a relation without storage.
 double estimate_table_rows(Relation relation);
 
-// Replaces bound.plan by the executable plan. Throws if `snapshot` cannot read one of the tables.
-void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options = {});
+// Appends to `infos` an entry for each of bound.tables that has none. Throws if `snapshot` cannot
+// read one of those tables.
+void describe_new_tables(BoundQuery& bound, Snapshot snapshot, std::vector<TableInfo>& infos);
+
+// The result refers to both arguments.
+std::unique_ptr<SelectivityEstimator> make_selectivity_estimator(
+    const std::vector<BoundTable>& tables, const std::vector<TableInfo>& infos);
 
 }  // namespace mpp

@@ -1,5 +1,7 @@
 #include "coordinator/query/executor/explain.h"
 
+#include <absl/strings/str_join.h>
+
 #include <set>
 
 #include "coordinator/catalog/row_visibility.h"
@@ -86,6 +88,7 @@ class PlanPrinter {
       call_postgres(
           [&] { ExplainPropertyText("Replanned", "rows were underestimated", explain_); });
     }
+    print_derived_tables(scan_.get_explained_query().derived_tables);
     print_node(scan_.get_plan().root, {}, "Distributed Plan");
   }
 
@@ -107,6 +110,24 @@ class PlanPrinter {
 
   void print_text(const char* label, const std::string& text) {
     call_postgres([&] { ExplainPropertyText(label, text.c_str(), explain_); });
+  }
+
+  void print_derived_tables(const DerivedTableReport& report) {
+    const auto get_name = [](Oid oid) {
+      return call_postgres(
+          [&] { return DatumGetCString(DirectFunctionCall1(regclassout, ObjectIdGetDatum(oid))); });
+    };
+    const auto append_name = [&](std::string* text, Oid oid) { text->append(get_name(oid)); };
+    const auto append_rejection = [&](std::string* text, const auto& rejection) {
+      text->append(fmt::format("{} ({})", get_name(rejection.first), rejection.second));
+    };
+    if (!report.used_ids.empty()) {
+      print_text("Derived Tables", absl::StrJoin(report.used_ids, ", ", append_name));
+    }
+    if (!report.rejection_reasons.empty()) {
+      print_text("Rejected Derived Tables",
+                 absl::StrJoin(report.rejection_reasons, ", ", append_rejection));
+    }
   }
 
   void print_count(const char* label, uint64_t count) {

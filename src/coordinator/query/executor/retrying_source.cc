@@ -113,12 +113,20 @@ void RetryingSource::start_attempt() {
   // When an exchange fails, the nodes that do not need it may have written their rows already.
   const bool may_undo_writes =
       planner_.get_destination() != nullptr && planner_.get_restart_risk() != RestartRisk::kNone;
-  if (!planner_.is_speculative() && !may_undo_writes) return start_engine_query();
+  if (!planner_.is_speculative() && !may_undo_writes && !planner_.reads_derived_tables())
+    return start_engine_query();
   const auto is_recoverable = [&](const Error& error) {
-    return planner_.is_speculative() && planner_.can_repeat_after(error);
+    return planner_.may_be_derived_table_error(error) ||
+           (planner_.is_speculative() && planner_.can_repeat_after(error));
   };
-  if (const auto error = run_speculatively([&] { start_engine_query(); }, is_recoverable))
-    repeat_query(*error);
+  const std::optional<Error> error =
+      run_speculatively([&] { start_engine_query(); }, is_recoverable);
+  if (!error) return;
+  if (!planner_.may_be_derived_table_error(*error)) return repeat_query(*error);
+  discard_attempt();
+  planner_.avoid_derived_tables();
+  planner_.discard_plan();
+  start_attempt();
 }
 
 void RetryingSource::start_engine_query() {

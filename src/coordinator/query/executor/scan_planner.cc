@@ -4,10 +4,10 @@
 
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/executor/speculative_run.h"
+#include "coordinator/query/optimization/query_optimization.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/shared_broadcast_history.h"
 #include "execution/expression/statistics_kernels.h"
@@ -32,8 +32,10 @@ bool reads_cte(Node* tree) {
   });
 }
 
-RestartRisk find_restart_risk(QueryPlan& plan) {
-  if (!has_row_limits(plan) && !has_pruned_groups(plan) && list_cached_broadcasts(plan).empty())
+RestartRisk find_restart_risk(QueryPlan& plan, bool reads_derived_tables) {
+  if (reads_derived_tables && has_streaming_append(plan.root)) return RestartRisk::kAfterAnyRow;
+  if (!reads_derived_tables && !has_row_limits(plan) && !has_pruned_groups(plan) &&
+      list_cached_broadcasts(plan).empty())
     return RestartRisk::kNone;
   return may_emit_rows_early(plan) ? RestartRisk::kAfterAnyRow : RestartRisk::kBeforeFirstRow;
 }
@@ -103,13 +105,16 @@ void ScanPlanner::add_locator_filter() {
 void ScanPlanner::optimize_plan() {
   options_.is_result_stored = destination_ != nullptr;
   // A second run would draw other random values in a PostgreSQL source.
-  options_.can_restart = scan_.has_query() && is_repeatable() &&
-                         (bound_.postgres_source_indexes.empty() || !scan_.is_query_volatile());
+  const bool can_run_again =
+      is_repeatable() && (bound_.postgres_source_indexes.empty() || !scan_.is_query_volatile());
+  options_.can_restart = scan_.has_query() && can_run_again;
+  options_.may_read_derived_tables =
+      can_run_again && !avoids_derived_tables_ && is_view_rewrite_enabled();
   if (!is_repeatable()) options_.broadcast_history = nullptr;
   bound_.has_security_barrier_view |=
       call_postgres([&] { return has_row_barrier(scan_.get_executor()); });
   optimize_bound_query(bound_, scan_.get_executor().es_snapshot, options_);
-  restart_risk_ = find_restart_risk(bound_.plan);
+  restart_risk_ = find_restart_risk(bound_.plan, reads_derived_tables());
   // The filters of a plain table scan run in PostgreSQL's order.
   is_speculative_ =
       scan_.has_query() && (bound_.has_value_order || scan_.get_repetition_filters() != NIL ||
@@ -155,6 +160,11 @@ bool ScanPlanner::avoid_plan_failure(const std::string& code) {
   return (code == sqlstate::kBroadcastLimitExceeded &&
           !std::exchange(options_.avoids_broadcasts, true)) ||
          (code == sqlstate::kGatherLimitExceeded && !std::exchange(options_.avoids_gathers, true));
+}
+
+bool ScanPlanner::may_be_derived_table_error(const Error& error) const {
+  return reads_derived_tables() &&
+         (error.get_info().sqlstate == sqlstate::kSnapshotTooOld || is_evaluation_error(error));
 }
 
 void ScanPlanner::record_plan_success() const {

@@ -30,6 +30,10 @@ class ScanPlanner {
   // Makes sure that the next plan cannot fail with the SQLSTATE `code`. Returns false if no other
   // plan avoids that error, or if the failed plan should already have avoided it.
   bool avoid_plan_failure(const std::string& code);
+  // Returns whether a plan without derived tables may not raise `error`: the nodes no longer have a
+  // base, or an expression failed for a row that the statement's snapshot does not see.
+  [[nodiscard]] bool may_be_derived_table_error(const Error& error) const;
+  void avoid_derived_tables() { avoids_derived_tables_ = true; }
   // Called once the plan can no longer fail with such an error.
   void record_plan_success() const;
   // Returns whether PostgreSQL's executor may repeat the query after `error`.
@@ -39,6 +43,9 @@ class ScanPlanner {
   [[nodiscard]] const std::shared_ptr<const QueryPlan>& get_plan() const { return plan_; }
   [[nodiscard]] const BoundQuery& get_bound_query() const { return bound_; }
   [[nodiscard]] bool is_speculative() const { return is_speculative_; }
+  [[nodiscard]] bool reads_derived_tables() const {
+    return !bound_.derived_tables.used_ids.empty();
+  }
   [[nodiscard]] RestartRisk get_restart_risk() const { return restart_risk_; }
   // These two return null if the plan's rows must reach PostgreSQL's executor.
   [[nodiscard]] RowDestination* get_destination() const { return destination_.get(); }
@@ -63,6 +70,7 @@ class ScanPlanner {
   const ScanDescription& scan_;
   SlotConverter& converter_;
   OptimizerOptions options_;
+  bool avoids_derived_tables_ = false;
   // Its plan is moved to `plan_`.
   BoundQuery bound_;
   std::shared_ptr<const QueryPlan> plan_;

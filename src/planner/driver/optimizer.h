@@ -1,5 +1,6 @@
 #pragma once
 
+#include "planner/derived/derived_candidates.h"
 #include "planner/optimizer_input.h"
 
 namespace mpp {
@@ -10,6 +11,9 @@ namespace mpp {
 // The input has no exchanges and no correlated references. Scans list at least the columns that are
 // used. External scans have their estimated_row_count set. An order is guaranteed only for a sort
 // that has nothing but filters, projections and limits between it and the root or a limit.
-QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input);
+//
+// Records in `report` which of `candidates` the plan reads.
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input, const DerivedCandidates& candidates,
+                        DerivedTableReport& report);
 
 }  // namespace mpp

@@ -1,4 +1,4 @@
-#include "planner/optimizer.h"
+#include "planner/driver/optimizer.h"
 
 #include "planner/aggregate_lowering.h"
 #include "planner/column_pruning.h"
@@ -79,7 +79,8 @@ void TableInfo::apply_version_range(const VersionRange& versions) {
   row_count = std::max(row_count * kChangedFraction, kMinChangedRowCount);
 }
 
-QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input,
+                        const DerivedCandidates& /*candidates*/, DerivedTableReport& /*report*/) {
   plan.node_count = input.node_count;
   const std::vector<ColumnId> expected_columns = plan.root.output_columns;
   const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input);

@@ -1,0 +1,40 @@
+#include "coordinator/query/optimization/query_optimization.h"
+
+#include "coordinator/cluster/session/node_choice.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/admission.h"
+#include "coordinator/query/binder/table_statistics.h"
+#include "coordinator/query/query_settings.h"
+#include "planner/driver/optimizer.h"
+
+namespace mpp {
+namespace {
+
+// Appends the storage tables and the change scans of the candidates to bound.tables.
+DerivedCandidates list_derived_candidates(BoundQuery& /*bound*/, Snapshot /*snapshot*/) {
+  return {.is_forced = is_view_rewrite_forced()};
+}
+
+}  // namespace
+
+void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options) {
+  OptimizerInput input{.options = options,
+                       .node_count = get_node_count(),
+                       .can_all_nodes_read_replicated_tables =
+                           can_all_nodes_read_replicated_tables(options.is_result_stored),
+                       .running_query_count = estimate_running_query_count(),
+                       .consolidated_node_count = get_consolidated_node_count(),
+                       .are_sent_bytes_costly = should_order_sent_rows()};
+  bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
+  describe_new_tables(bound, snapshot, input.tables);
+  DerivedCandidates candidates;
+  if (options.may_read_derived_tables) {
+    candidates = list_derived_candidates(bound, snapshot);
+    describe_new_tables(bound, snapshot, input.tables);
+  }
+  const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
+  input.estimator = estimator.get();
+  bound.plan = optimize_plan(std::move(bound.plan), input, candidates, bound.derived_tables);
+}
+
+}  // namespace mpp

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "planner/derived/derived_table_report.h"
+
+namespace mpp {
+
+// The derived tables that the optimizer may read in place of a query's tables.
+struct DerivedCandidates {
+  // Every legal match is used, whatever its cost.
+  bool is_forced = false;
+};
+
+}  // namespace mpp
