@@ -96,6 +96,7 @@ struct TopRowsRequirement {
   bool are_ties_needed = false;
 };
 
+class DifferenceRows;
 class SegmentLoader;
 
 // With a loader, a reader returns kBlocked instead of waiting for the disk, and `wake` is called
@@ -108,11 +109,13 @@ struct BackgroundReads {
 // Called after the builds that produce `join_filters` have finished. Emits only rows that pass all
 // of them. `output_columns` replaces the node's own, so that columns which only an exact join
 // filter needs are not decoded. With `top_rows`, it may omit the rows that none of them needs.
+// `difference` must outlive the scan.
 std::unique_ptr<Source> make_scan(const OperatorContext& context,
                                   std::shared_ptr<const TableSnapshot> table,
                                   std::vector<JoinFilter> join_filters,
                                   std::vector<ColumnId> output_columns,
                                   BackgroundReads background_reads = {},
-                                  std::span<const TopRowsRequirement> top_rows = {});
+                                  std::span<const TopRowsRequirement> top_rows = {},
+                                  const DifferenceRows* difference = nullptr);
 
 }  // namespace mpp

@@ -29,6 +29,15 @@ struct ScanColumn {
   ColumnSchema schema;
 };
 
+// Makes the scan of a copy current. The shared plan emits the changes of the copy's source since
+// the copy's base that belong to this process's shards: the scan's columns, then kChangeSignColumn.
+// The scan waits for them, adds the inserted rows, and omits the stored rows that were deleted.
+struct ScanDifference {
+  uint32_t plan_index = 0;
+  // Columns of the scan that identify a stored row. At least one of them is never NULL.
+  std::vector<ColumnId> identity_columns;
+};
+
 // No children. Reads the shards of a table that QueryPlan::shards assigns to this node.
 struct ScanOperator {
   StorageId storage_id = 0;
@@ -50,6 +59,7 @@ struct ScanOperator {
   // Empty, or the value of kPartitionOidColumn for each of `partition_storage_ids`.
   std::vector<uint32_t> partition_oids;
   VersionRange versions;
+  std::optional<ScanDifference> difference;
 
   [[nodiscard]] CaptureKey get_capture_key() const { return {storage_id, versions}; }
 };
@@ -324,12 +334,16 @@ struct ExchangeOperator {
   // Unless 0, consecutive senders form this many groups, whose members relay each other's short
   // streams; see StreamManager::open_sender(). Only from and to data nodes.
   uint16_t relay_group_count = 0;
+  // The rows are a copy's difference, or the identities that a lookup has found in a copy.
+  // Exceeding `max_row_count` then raises kCopyLimitExceeded.
+  bool is_for_copy = false;
 };
 
 namespace sqlstate {
 inline constexpr std::string_view kGatherLimitExceeded = "54M01";
 inline constexpr std::string_view kBroadcastLimitExceeded = "54M02";
 inline constexpr std::string_view kCachedBroadcastMissing = "54M03";
+inline constexpr std::string_view kCopyLimitExceeded = "54M05";
 }  // namespace sqlstate
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
@@ -454,6 +468,15 @@ struct PlanNode {
 inline const ExchangeOperator* find_cached_broadcast(const PlanNode& node) {
   const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
   return exchange != nullptr && exchange->caching != BroadcastCaching::kNone ? exchange : nullptr;
+}
+
+// Returns the shared plan that `node` reads as a shared scan, or as the difference of a scan.
+inline std::optional<uint32_t> find_scanned_plan_index(const PlanNode& node) {
+  if (const auto* shared = std::get_if<SharedScanOperator>(&node.operation))
+    return shared->plan_index;
+  const auto* scan = std::get_if<ScanOperator>(&node.operation);
+  if (scan == nullptr || !scan->difference) return std::nullopt;
+  return scan->difference->plan_index;
 }
 
 // A tree whose rows are stored in the processes that compute them, for SharedScanOperators.

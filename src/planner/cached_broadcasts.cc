@@ -3,6 +3,7 @@
 #include "common/hash.h"
 #include "execution/expression_evaluator.h"
 #include "planner/exchange_limits.h"
+#include "planner/predicates.h"
 
 namespace mpp {
 namespace {
@@ -10,15 +11,6 @@ namespace {
 // A larger join table would not fit in a data node's cache.
 constexpr double kMaxRowCount = 4e6;
 constexpr double kMaxByteCount = 128e6;
-
-// Returns whether `filter` may run above the join instead of in the scan. Such a filter neither
-// raises an error nor passes a row's values to PostgreSQL, so its position cannot affect the
-// result.
-bool is_movable_filter(const Expression& filter) {
-  return !can_raise_error(filter) && !has_subexpression(filter, [](const Expression& expression) {
-    return expression.kind == ExpressionKind::kPostgresCall;
-  });
-}
 
 }  // namespace
 
@@ -31,7 +23,8 @@ std::optional<CacheableTable> describe_cacheable_table(const JoinGraph& graph,
   const auto* scan = std::get_if<ScanOperator>(&subplan.node.operation);
   if (scan == nullptr || !subplan.distribution.is_partitioned() || subplan.unique_keys.empty() ||
       relation.in_operands || !scan->partition_storage_ids.empty() || scan->sample_fraction < 1 ||
-      !scan->versions.is_current() || !std::ranges::all_of(scan->filters, is_movable_filter)) {
+      !scan->versions.is_current() || scan->difference ||
+      !std::ranges::all_of(scan->filters, is_movable_filter)) {
     return std::nullopt;
   }
   CacheableTable table{.rows = {subplan.domain_row_count}};

@@ -69,7 +69,7 @@ class LimitAssignment {
 };
 
 bool waits_for_other_nodes(PlanNode& node) {
-  return get_operator<ExchangeOperator>(node) || get_operator<SharedScanOperator>(node) ||
+  return get_operator<ExchangeOperator>(node) || find_scanned_plan_index(node) ||
          std::ranges::any_of(node.children, waits_for_other_nodes);
 }
 

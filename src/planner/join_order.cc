@@ -161,7 +161,8 @@ class JoinOrderSearch {
         // The size of a table does not bound its changes.
         const bool is_table = scan != nullptr && !scan->versions.from_snapshot;
         if (is_table) result.max_row_count = subplan.domain_row_count;
-        result.is_cacheable = is_table && subplan.domain_row_count <= kMaxCachedRowCount &&
+        result.is_cacheable = is_table && !scan->difference &&
+                              subplan.domain_row_count <= kMaxCachedRowCount &&
                               subplan.is_unique_in(result.keys);
         const auto& table = cacheable_tables_[std::countr_zero(input.relations)];
         const auto is_computed = [&](const KeyPair& key) { return key.expressions[side]; };

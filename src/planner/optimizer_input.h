@@ -60,6 +60,8 @@ struct OptimizerOptions {
   bool avoids_broadcasts = false;
   // Set after kGroupPruningFailed; see group_pruning.h.
   bool avoids_group_pruning = false;
+  // Set after kCopyLimitExceeded: the difference of a copy does not pass through a single node.
+  bool avoids_relayed_differences = false;
   // The result is written to a distributed table, which keeps no order.
   bool is_result_stored = false;
   // Null rules out cached broadcasts. With them, the caller must also start again after
@@ -74,6 +76,9 @@ struct OptimizerOptions {
 struct OptimizerInput {
   OptimizerOptions options;
   std::vector<TableInfo> tables;
+  // The distribution columns of each scan that reads a copy, or none for a lookup, which still
+  // reads the table; see derived/copies/copy_choice.h.
+  std::vector<std::vector<ColumnNumber>> copy_keys;
   uint32_t node_count = 1;
   // If false, one node reads the replicated tables and sends their rows to the others.
   bool can_all_nodes_read_replicated_tables = true;

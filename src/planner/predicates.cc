@@ -141,6 +141,12 @@ std::vector<Expression> split_conjuncts(std::vector<Expression> filters) {
   return remove_duplicates(std::move(conjuncts));
 }
 
+bool is_movable_filter(const Expression& filter) {
+  return !can_raise_error(filter) && !has_subexpression(filter, [](const Expression& expression) {
+    return expression.kind == ExpressionKind::kPostgresCall;
+  });
+}
+
 bool is_never_true(const Expression& filter) {
   return filter.kind == kConstant && filter.value != Value(int64_t{1});
 }

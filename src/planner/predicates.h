@@ -13,6 +13,9 @@ namespace mpp {
 // are factored out, and a constant operand of a comparison is moved to the right.
 std::vector<Expression> split_conjuncts(std::vector<Expression> filters);
 
+// Returns whether `filter` neither raises an error nor passes a row's values to PostgreSQL, so that
+// it may run on any row.
+bool is_movable_filter(const Expression& filter);
 bool is_never_true(const Expression& filter);
 // Returns whether `filter` compares its first argument, a column, with constants.
 bool is_constant_comparison(const Expression& filter);

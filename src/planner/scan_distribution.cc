@@ -9,19 +9,6 @@
 namespace mpp {
 namespace {
 
-// Returns nothing if the scan does not read all of the columns.
-std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
-                                        std::span<const ColumnNumber> column_numbers) {
-  std::vector<ColumnId> column_ids;
-  for (const ColumnNumber number : column_numbers) {
-    const auto column = std::ranges::find(
-        scan.columns, number, [](const ScanColumn& column) { return column.schema.column_number; });
-    if (column == scan.columns.end()) return {};
-    column_ids.push_back(column->column_id);
-  }
-  return column_ids;
-}
-
 // Returns the hashes of all rows that pass the filters, if those leave at most `max_count` values
 // of the whole key. Otherwise returns none.
 std::vector<uint64_t> list_key_hashes(const ScanOperator& scan, std::span<const ColumnId> key,
@@ -80,24 +67,45 @@ bool collect_key_hashes(const PlanNode& node, std::span<const NodeIndex> process
 
 }  // namespace
 
+std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
+                                        std::span<const ColumnNumber> column_numbers) {
+  std::vector<ColumnId> column_ids;
+  for (const ColumnNumber number : column_numbers) {
+    const auto column = std::ranges::find(
+        scan.columns, number, [](const ScanColumn& column) { return column.schema.column_number; });
+    if (column == scan.columns.end()) return {};
+    column_ids.push_back(column->column_id);
+  }
+  return column_ids;
+}
+
+std::optional<uint64_t> find_key_hash(const ScanOperator& scan, std::span<const ColumnNumber> key) {
+  const std::vector<uint64_t> hashes = list_key_hashes(scan, find_scan_columns(scan, key), 1);
+  return hashes.empty() ? std::nullopt : std::optional(hashes.front());
+}
+
 Subplan distribute_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput& input,
                         CardinalityEstimator& estimator) {
   const TableInfo& table = input.tables.at(scan.table_index);
   Subplan subplan{.domain_row_count = std::max(table.row_count, 1.0)};
   subplan.node.estimated_row_count = estimator.describe_scan(scan);
-  const std::vector<ColumnId> key = find_scan_columns(scan, table.distribution_columns);
-  scan.is_replicated = table.placement == Placement::kReplicated;
+  Placement placement = table.placement;
+  std::span<const ColumnNumber> key = table.distribution_columns;
+  if (scan.difference && !input.copy_keys.at(scan.difference->plan_index).empty()) {
+    placement = Placement::kHash;
+    key = input.copy_keys[scan.difference->plan_index];
+  }
+  scan.is_replicated = placement == Placement::kReplicated;
   if (input.node_count == 1) {
     subplan.distribution = make_single_distribution(kShardNodes);
   } else if (scan.is_replicated) {
     subplan.distribution = input.can_all_nodes_read_replicated_tables
                                ? Distribution{Locus::kReplicated}
                                : make_single_distribution(kAnyNode);
-  } else if (table.placement == Placement::kHash) {
-    const std::vector<uint64_t> hashes = list_key_hashes(scan, key, 1);
-    subplan.distribution = hashes.empty()
-                               ? make_hash_distribution(key)
-                               : make_single_distribution(add_node_group(plan, {hashes[0]}));
+  } else if (placement == Placement::kHash) {
+    const std::optional<uint64_t> key_hash = find_key_hash(scan, key);
+    subplan.distribution = key_hash ? make_single_distribution(add_node_group(plan, {key_hash}))
+                                    : make_hash_distribution(find_scan_columns(scan, key));
   }
   for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {
     std::vector<ColumnId> unique_key = find_scan_columns(scan, column_numbers);

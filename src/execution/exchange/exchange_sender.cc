@@ -54,8 +54,9 @@ struct SenderState {
 
   void count_rows(uint32_t added_count) {
     if (exchange.max_row_count == 0 || (row_count += added_count) <= exchange.max_row_count) return;
-    throw_error(exchange.kind == ExchangeKind::kBroadcast ? sqlstate::kBroadcastLimitExceeded
-                                                          : sqlstate::kGatherLimitExceeded,
+    throw_error(exchange.is_for_copy                        ? sqlstate::kCopyLimitExceeded
+                : exchange.kind == ExchangeKind::kBroadcast ? sqlstate::kBroadcastLimitExceeded
+                                                            : sqlstate::kGatherLimitExceeded,
                 "an exchange has more than max_row_count ({}) rows", exchange.max_row_count);
   }
   [[nodiscard]] size_t get_stream_index(size_t receiver_index) const {

@@ -7,6 +7,7 @@
 #include "execution/join/hash_join.h"
 #include "execution/join/probe_bounds.h"
 #include "execution/operators/operators.h"
+#include "execution/operators/shared_rows.h"
 #include "storage/encoding/order_key.h"
 
 namespace mpp {
@@ -102,17 +103,13 @@ class SummaryExchange::Operator final : public PhysicalOperator {
 
   std::optional<Pipeline> get_next_pipeline() override {
     if (exchange_.is_finished()) return std::nullopt;
-    Pipeline pipeline =
-        make_pipeline(make_function_source(1, [this](Batch&) { return advance(); }), counters_);
-    set_sink(pipeline, counters_, [] { return std::make_unique<DiscardingWriter>(); });
-    return pipeline;
+    return make_job_pipeline(counters_, [this] { return advance(); });
   }
 
  private:
   ReadResult advance() {
     if (next_bounds_filter_ != exchange_.bounds_filters_.end()) {
-      advance_bounds(next_bounds_filter_->second);
-      return ReadResult::kBatch;
+      return advance_bounds(next_bounds_filter_->second);
     }
     if (!std::exchange(is_summary_complete_, true)) {
       add_cache_states();
@@ -137,15 +134,17 @@ class SummaryExchange::Operator final : public PhysicalOperator {
     return ReadResult::kFinished;
   }
 
-  void advance_bounds(const BoundsFilter& filter) {
+  ReadResult advance_bounds(const BoundsFilter& filter) {
     if (!finder_) {
-      finder_ = make_bounds_finder(slice_, *filter.probe_scan, filter.probe_column_id,
-                                   filter.max_probe_row_count);
+      finder_ = std::make_unique<ProbeBoundsFinder>(
+          slice_, *filter.probe_scan, filter.probe_column_id, filter.max_probe_row_count);
     }
-    if (!finder_->advance()) return;
+    if (const ReadResult result = finder_->advance(); result != ReadResult::kFinished)
+      return result;
     summary_.bounds.push_back(finder_->get_bounds());
     finder_.reset();
     ++next_bounds_filter_;
+    return ReadResult::kBatch;
   }
 
   void add_cache_state(std::string_view definition, uint64_t content_id) {
@@ -220,7 +219,7 @@ class SummaryExchange::Operator final : public PhysicalOperator {
   std::unique_ptr<StreamReceiver> receiver_;
 
   std::map<uint32_t, BoundsFilter>::const_iterator next_bounds_filter_;
-  std::unique_ptr<KeyBoundsFinder> finder_;
+  std::unique_ptr<ProbeBoundsFinder> finder_;
   NodeSummary summary_;
   // For each of its cache states, the reported versions, which the cache may evict meanwhile.
   std::vector<std::vector<JoinTableCache::Version>> reported_versions_;
@@ -307,6 +306,13 @@ bool SummaryExchange::add_participants(const ExchangeOperator& exchange) {
     hub_candidates_ = exchange.receivers;
   }
   return participants_ == exchange.senders;
+}
+
+void SummaryExchange::add_difference_scans(const SliceContext& slice) const {
+  for (const auto& [exchange_node_id, filter] : bounds_filters_) {
+    if (SharedRows* rows = find_scanned_rows(slice.query, *filter.probe_scan))
+      rows->add_scan(slice.wake);
+  }
 }
 
 std::unique_ptr<PhysicalOperator> SummaryExchange::make_operator(const SliceContext& slice) {

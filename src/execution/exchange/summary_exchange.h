@@ -2,7 +2,8 @@
 
 // An all-gather of small summaries when a query starts. Each data node sends its summary to one
 // node, which returns all of them; that takes 2n messages, whereas an exchange takes n * n. The
-// summaries depend only on the snapshot and the cache, so they wait for no operator. They provide:
+// summaries depend only on the snapshot, the cache and the differences of copies, which
+// themselves wait for no summary and no join. They provide:
 //
 // - Bounds filters: the bounds of a join's probe keys, applied below an exchange on its build side.
 // - Cached remote filters: whether every node has a filter over the current rows of a dimension.
@@ -43,6 +44,10 @@ class SummaryExchange {
   // query.cached_broadcasts, which are complete once is_finished() is true. Precondition:
   // query.remote_filters is filled.
   static std::shared_ptr<SummaryExchange> create(QueryContext& query);
+
+  // Registers `slice` as a reader of the differences of the bounds filters' scans, until the query
+  // ends. Precondition: no task of the query has run.
+  void add_difference_scans(const SliceContext& slice) const;
 
   // The root of a slice of its own.
   std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice);

@@ -185,27 +185,29 @@ class HashJoin final : public PhysicalOperator {
     build_input_.open({layout_.build_columns, std::move(build_filters_)});
   }
 
-  Pipeline make_job_pipeline(std::vector<BuildJob> jobs) {
+  Pipeline make_build_job_pipeline(std::vector<BuildJob> jobs) {
     Pipeline pipeline = make_pipeline(std::make_shared<JobSource>(std::move(jobs)), counters_);
     set_sink(pipeline, counters_, [] { return std::make_unique<DiscardingWriter>(); });
     return pipeline;
   }
 
-  // A BuildJob, which finally opens the build input.
-  bool advance_bounds_filter() {
-    if (!bounds_filter_->finder->advance()) return false;
+  // Finally opens the build input.
+  ReadResult advance_bounds_filter() {
+    const ReadResult result = bounds_filter_->finder->advance();
+    if (result != ReadResult::kFinished) return result;
     const IntegerRange bounds = bounds_filter_->finder->get_bounds();
     if (bounds.min != INT64_MIN || bounds.max != INT64_MAX) {
       build_filters_.push_back({bounds_filter_->build_key, KeyFilter::create_range(bounds)});
     }
     bounds_filter_.reset();
     open_build_input();
-    return true;
+    return result;
   }
 
   std::optional<Pipeline> get_next_build_pipeline() {
     if (table_) return std::nullopt;
-    if (bounds_filter_) return make_job_pipeline({[this] { return advance_bounds_filter(); }});
+    if (bounds_filter_)
+      return make_job_pipeline(counters_, [this] { return advance_bounds_filter(); });
     if (std::optional<Pipeline> pipeline = build_input_.get_next_pipeline()) {
       if (pipeline->has_sink()) return pipeline;
       set_sink(*pipeline, counters_, [this] {
@@ -223,7 +225,7 @@ class HashJoin final : public PhysicalOperator {
     for (auto jobs = new_table_->get_next_jobs(); !jobs.empty();
          jobs = new_table_->get_next_jobs()) {
       if (new_table_->get_row_count() >= kMinRowsForBuildTasks) {
-        return make_job_pipeline(std::move(jobs));
+        return make_build_job_pipeline(std::move(jobs));
       }
       for (const BuildJob& job : jobs) {
         while (!job()) {

@@ -32,8 +32,9 @@ class DefinitionWriter {
         write_column(column.column_id);
         writer_.write(column.schema);
       }
-      // The rows of a change scan have no content id.
-      const bool is_whole_table = scan->sample_fraction >= 1 && !scan->versions.from_snapshot;
+      // The rows of a change scan or a difference have no content id.
+      const bool is_whole_table =
+          scan->sample_fraction >= 1 && !scan->versions.from_snapshot && !scan->difference;
       return is_whole_table && write_expressions(scan->filters) ? scan : nullptr;
     }
     std::vector<Expression> expressions;

@@ -1,6 +1,7 @@
 #include "execution/join/probe_bounds.h"
 
 #include "execution/join/join_layout.h"
+#include "execution/operators/shared_rows.h"
 
 namespace mpp {
 namespace {
@@ -44,12 +45,27 @@ std::optional<std::pair<const PlanNode*, ColumnId>> find_only_filter_target(cons
   return visit_filter_targets(node, column_id, set_result) ? result : std::nullopt;
 }
 
-std::unique_ptr<KeyBoundsFinder> make_bounds_finder(const SliceContext& slice,
-                                                    const PlanNode& scan_node, ColumnId column_id,
-                                                    double max_row_count) {
-  return std::make_unique<KeyBoundsFinder>(slice.get_operator_context(scan_node),
-                                           find_table(slice.query, scan_node), column_id,
-                                           max_row_count);
+ProbeBoundsFinder::ProbeBoundsFinder(const SliceContext& slice, const PlanNode& scan_node,
+                                     ColumnId column_id, double max_row_count)
+    : stored_finder_(slice.get_operator_context(scan_node), find_table(slice.query, scan_node),
+                     column_id, max_row_count),
+      difference_(find_scanned_rows(slice.query, scan_node)),
+      column_index_(find_column_index(std::get<ScanOperator>(scan_node.operation), column_id)) {}
+
+ReadResult ProbeBoundsFinder::advance() {
+  if (!bounds_) {
+    if (!stored_finder_.advance()) return ReadResult::kBatch;
+    bounds_ = stored_finder_.get_bounds();
+  }
+  if (difference_ == nullptr) return ReadResult::kFinished;
+  for (size_t index = 0;; ++index) {
+    Batch batch;
+    const ReadResult result = difference_->read_batch(index, batch);
+    if (result != ReadResult::kBatch) return result;
+    bounds_ = unite_ranges(
+        *bounds_,
+        compute_range(flatten_vector(batch.columns[column_index_])).value_or(kEmptyRange));
+  }
 }
 
 std::optional<LocalBoundsFilter> LocalBoundsFilter::create(const SliceContext& slice,
@@ -68,9 +84,9 @@ std::optional<LocalBoundsFilter> LocalBoundsFilter::create(const SliceContext& s
     const double row_count =
         std::min<double>(build_node.estimated_row_count, build_table->get_totals().row_count);
     if (row_count < kMinBuildRowCount) continue;
-    return LocalBoundsFilter{join.right_keys[index],
-                             make_bounds_finder(slice, *probe->first, probe->second,
-                                                kMaxProbeRowsPerBuildRow * row_count)};
+    return LocalBoundsFilter{join.right_keys[index], std::make_unique<ProbeBoundsFinder>(
+                                                         slice, *probe->first, probe->second,
+                                                         kMaxProbeRowsPerBuildRow * row_count)};
   }
   return std::nullopt;
 }

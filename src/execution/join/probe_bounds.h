@@ -24,9 +24,23 @@ std::vector<size_t> list_bounded_keys(const QueryContext& query, const JoinOpera
 std::optional<std::pair<const PlanNode*, ColumnId>> find_only_filter_target(const PlanNode& node,
                                                                             ColumnId column_id);
 
-std::unique_ptr<KeyBoundsFinder> make_bounds_finder(const SliceContext& slice,
-                                                    const PlanNode& scan_node, ColumnId column_id,
-                                                    double max_row_count);
+// A KeyBoundsFinder that includes the scan's difference, which must not be freed meanwhile.
+class ProbeBoundsFinder {
+ public:
+  ProbeBoundsFinder(const SliceContext& slice, const PlanNode& scan_node, ColumnId column_id,
+                    double max_row_count);
+
+  // Returns kFinished once the bounds are complete, and kBlocked while it waits for the difference.
+  ReadResult advance();
+  [[nodiscard]] IntegerRange get_bounds() const { return bounds_.value(); }
+
+ private:
+  KeyBoundsFinder stored_finder_;
+  SharedRows* const difference_;
+  const size_t column_index_;
+  // Set when `stored_finder_` has finished.
+  std::optional<IntegerRange> bounds_;
+};
 
 // The bounds filter of a join whose keys come from two scans of its own slice.
 struct LocalBoundsFilter {
@@ -35,7 +49,7 @@ struct LocalBoundsFilter {
                                                  const PlanNode& join_node);
 
   ColumnId build_key = 0;
-  std::unique_ptr<KeyBoundsFinder> finder;
+  std::unique_ptr<ProbeBoundsFinder> finder;
 };
 
 }  // namespace mpp

@@ -44,5 +44,7 @@ void add_column_selection(Pipeline& pipeline, PlanNodeCounters& counters,
 // A source with at most `max_reader_count` readers that all call `read`.
 std::shared_ptr<Source> make_function_source(size_t max_reader_count,
                                              std::function<ReadResult(Batch&)> read);
+// Returns a pipeline without rows, whose one task calls `advance` until that returns kFinished.
+Pipeline make_job_pipeline(PlanNodeCounters& counters, std::function<ReadResult()> advance);
 
 }  // namespace mpp

@@ -6,10 +6,6 @@
 namespace mpp {
 namespace {
 
-SharedRows& get_scanned_rows(const SliceContext& slice, const PlanNode& node) {
-  return *slice.query.shared_rows.at(std::get<SharedScanOperator>(node.operation).plan_index);
-}
-
 // Ends the pipeline early once no scan needs its rows.
 class DemandCheck final : public Transform {
  public:
@@ -164,12 +160,18 @@ std::unique_ptr<PhysicalOperator> make_shared_scan(const SliceContext& slice, co
     column_id = scan.source_columns[find_column_index(scan.columns, column_id)];
   }
   return make_source_operator(
-      std::make_shared<SharedScanSource>(get_scanned_rows(slice, node)), slice.get_counters(node),
-      slice.query.plan->shared_plans[scan.plan_index].root.output_columns, requirements.columns);
+      std::make_shared<SharedScanSource>(*find_scanned_rows(slice.query, node)),
+      slice.get_counters(node), slice.query.plan->shared_plans[scan.plan_index].root.output_columns,
+      requirements.columns);
+}
+
+SharedRows* find_scanned_rows(const QueryContext& query, const PlanNode& node) {
+  const std::optional<uint32_t> plan_index = find_scanned_plan_index(node);
+  return plan_index ? query.shared_rows.at(*plan_index).get() : nullptr;
 }
 
 void close_shared_scan(const SliceContext& slice, const PlanNode& node) {
-  get_scanned_rows(slice, node).remove_scan();
+  find_scanned_rows(slice.query, node)->remove_scan();
 }
 
 }  // namespace mpp

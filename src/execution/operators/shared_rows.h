@@ -27,6 +27,7 @@ class SharedRows {
   void finish();
   // Returns kBlocked before finish(), and kFinished if `batch_index` is past the last batch.
   ReadResult read_batch(size_t batch_index, Batch& batch);
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
   const SpillDirectory& spill_directory_;
@@ -47,7 +48,9 @@ std::unique_ptr<PhysicalOperator> make_shared_rows_writer(const SliceContext& sl
                                                           uint32_t plan_index);
 std::unique_ptr<PhysicalOperator> make_shared_scan(const SliceContext& slice, const PlanNode& node,
                                                    InputRequirements requirements);
-// Declares that the scan will read nothing. Replaces make_shared_scan().
+// Returns the rows that `node` reads as a shared scan or as the difference of a scan, or null.
+SharedRows* find_scanned_rows(const QueryContext& query, const PlanNode& node);
+// Declares that the scan will read nothing. Replaces the creation of its operator.
 void close_shared_scan(const SliceContext& slice, const PlanNode& node);
 
 }  // namespace mpp

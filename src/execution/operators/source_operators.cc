@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/operators/operators.h"
+#include "execution/operators/shared_rows.h"
 #include "execution/operators/top_rows_requirements.h"
+#include "execution/scan/scan_difference.h"
 
 namespace mpp {
 namespace {
@@ -72,24 +74,77 @@ std::shared_ptr<Source> make_external_source(const PostgresScanOperator& scan,
 class TableScan final : public PhysicalOperator {
  public:
   TableScan(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
-      : context_(slice.get_operator_context(node)) {
-    const CaptureKey key = std::get<ScanOperator>(node.operation).get_capture_key();
-    const auto table = slice.query.environment.tables.find(key);
-    if (table == slice.query.environment.tables.end()) {
-      throw_error(sqlstate::kInternalError, "storage {} was not captured", key.storage_id);
-    }
-    std::vector<ColumnId> columns;
-    add_columns(columns, requirements.columns);
-    scan_ = make_source_operator(
-        make_scan(context_, table->second, std::move(requirements.join_filters), columns,
-                  {slice.query.environment.segment_loader, slice.wake}, requirements.top_rows),
-        slice.get_counters(node), columns, requirements.columns);
+      : slice_(slice),
+        context_(slice.get_operator_context(node)),
+        requirements_(std::move(requirements)),
+        unread_difference_(find_scanned_rows(slice.query, node)),
+        reservation_(context_.memory_budget) {}
+  ~TableScan() override {
+    if (unread_difference_ != nullptr) unread_difference_->remove_scan();
   }
 
-  std::optional<Pipeline> get_next_pipeline() override { return scan_->get_next_pipeline(); }
+  std::optional<Pipeline> get_next_pipeline() override {
+    if (unread_difference_ != nullptr) {
+      if (!unread_difference_->is_finished()) return make_waiting_pipeline();
+      read_difference();
+    }
+    if (!scan_) create_scan();
+    return scan_->get_next_pipeline();
+  }
 
  private:
+  [[nodiscard]] const ScanOperator& get_scan() const {
+    return std::get<ScanOperator>(context_.node.operation);
+  }
+
+  Pipeline make_waiting_pipeline() {
+    return make_job_pipeline(slice_.get_counters(context_.node), [this] {
+      return unread_difference_->is_finished() ? ReadResult::kFinished : ReadResult::kBlocked;
+    });
+  }
+
+  void read_difference() {
+    // The rows are held once as they arrive, and once encoded or indexed.
+    constexpr size_t kRepresentationCount = 2;
+    const size_t max_byte_count = context_.memory_budget.get_root_limit_bytes() / 4;
+    std::vector<Batch> batches;
+    for (Batch batch;
+         unread_difference_->read_batch(batches.size(), batch) == ReadResult::kBatch;) {
+      // A difference cannot spill, so the other operators do.
+      reservation_.resize(reservation_.get_byte_count() +
+                          kRepresentationCount * batch.get_byte_count());
+      if (reservation_.get_byte_count() > max_byte_count) {
+        throw_error(sqlstate::kCopyLimitExceeded,
+                    "the difference of a copy needs more than {} bytes", max_byte_count);
+      }
+      batches.push_back(std::exchange(batch, {}));
+    }
+    if (!batches.empty()) difference_ = std::make_unique<DifferenceRows>(get_scan(), batches);
+    std::exchange(unread_difference_, nullptr)->remove_scan();
+  }
+
+  void create_scan() {
+    const QueryEnvironment& environment = slice_.query.environment;
+    const auto table = environment.tables.find(get_scan().get_capture_key());
+    if (table == environment.tables.end()) {
+      throw_error(sqlstate::kInternalError, "storage {} was not captured", get_scan().storage_id);
+    }
+    std::vector<ColumnId> columns;
+    add_columns(columns, requirements_.columns);
+    scan_ = make_source_operator(
+        make_scan(context_, table->second, std::move(requirements_.join_filters), columns,
+                  {environment.segment_loader, slice_.wake}, requirements_.top_rows,
+                  difference_.get()),
+        slice_.get_counters(context_.node), columns, requirements_.columns);
+  }
+
+  const SliceContext& slice_;
   const OperatorContext context_;
+  InputRequirements requirements_;
+  SharedRows* unread_difference_;
+  MemoryReservation reservation_;
+  // Null if the difference has no rows.
+  std::unique_ptr<const DifferenceRows> difference_;
   std::unique_ptr<PhysicalOperator> scan_;
 };
 
@@ -150,6 +205,14 @@ class PipelineBreaker final : public PhysicalOperator {
 std::shared_ptr<Source> make_function_source(size_t max_reader_count,
                                              std::function<ReadResult(Batch&)> read) {
   return std::make_shared<FunctionSource>(max_reader_count, std::move(read));
+}
+
+Pipeline make_job_pipeline(PlanNodeCounters& counters, std::function<ReadResult()> advance) {
+  Pipeline pipeline = make_pipeline(
+      make_function_source(1, [advance = std::move(advance)](Batch&) { return advance(); }),
+      counters);
+  set_sink(pipeline, counters, [] { return std::make_unique<DiscardingWriter>(); });
+  return pipeline;
 }
 
 std::unique_ptr<PhysicalOperator> make_source_operator(std::shared_ptr<Source> source,

@@ -52,7 +52,7 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
 
 void close_receivers(const SliceContext& slice, const PlanNode& node) {
   if (is_operator<ExchangeOperator>(node)) return close_exchange_receiver(slice, node);
-  if (is_operator<SharedScanOperator>(node)) return close_shared_scan(slice, node);
+  if (find_scanned_plan_index(node)) return close_shared_scan(slice, node);
   for (const PlanNode& child : node.children) close_receivers(slice, child);
 }
 

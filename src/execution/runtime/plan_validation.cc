@@ -131,6 +131,29 @@ class NodeValidator {
               "a missing value does not have its column's type");
     }
     check_predicates(scan.filters);
+    if (!scan.difference) return;
+    const std::vector<ColumnId>& identity = scan.difference->identity_columns;
+    const std::vector<ColumnId>& columns =
+        get_shared_plan(scan.difference->plan_index).root.output_columns;
+    check_columns(identity);
+    require(!identity.empty() && columns.size() == scan.columns.size() + 1 &&
+                std::ranges::none_of(
+                    identity, [&](ColumnId id) { return get_type_id(id) == TypeId::kOpaque; }),
+            "the difference has no comparable identity, or a wrong number of columns");
+    for (size_t index = 0; index < scan.columns.size(); ++index) {
+      check_representation(scan.columns[index].schema.type.id, columns[index]);
+    }
+    check_representation(TypeId::kInt64, columns.back());
+  }
+  [[nodiscard]] const SharedPlan& get_shared_plan(uint32_t plan_index) const {
+    require(plan_index < plan_.shared_plans.size(), "the shared plan does not exist");
+    const SharedPlan& shared = plan_.shared_plans[plan_index];
+    require(std::ranges::all_of(processes_,
+                                [&](NodeIndex process) {
+                                  return std::ranges::count(shared.processes, process) > 0;
+                                }),
+            "the shared plan does not run in every process that scans it");
+    return shared;
   }
   void check_operator(const ValuesOperator& values) {
     check_child_count(0);
@@ -150,15 +173,9 @@ class NodeValidator {
   }
   void check_operator(const SharedScanOperator& scan) {
     check_child_count(0);
-    require(scan.plan_index < plan_.shared_plans.size() &&
-                scan.columns.size() == scan.source_columns.size(),
-            "the shared plan does not exist, or the number of its columns is wrong");
-    const SharedPlan& shared = plan_.shared_plans[scan.plan_index];
-    require(std::ranges::all_of(processes_,
-                                [&](NodeIndex process) {
-                                  return std::ranges::count(shared.processes, process) > 0;
-                                }),
-            "the shared plan does not run in every process that scans it");
+    const SharedPlan& shared = get_shared_plan(scan.plan_index);
+    require(scan.columns.size() == scan.source_columns.size(),
+            "the number of the shared plan's columns is wrong");
     for (size_t index = 0; index < scan.columns.size(); ++index) {
       require(contains_column(shared.root.output_columns, scan.source_columns[index]),
               "the shared plan does not emit a column");
@@ -351,7 +368,7 @@ class NodeValidator {
             (exchange.caching <= BroadcastCaching::kRead &&
              exchange.kind == ExchangeKind::kBroadcast && exchange.senders == exchange.receivers &&
              scan != nullptr && scan->filters.empty() && scan->sample_fraction >= 1 &&
-             scan->versions.is_current()),
+             scan->versions.is_current() && !scan->difference),
         "a cached exchange is not the broadcast of a whole table among its nodes");
     const auto* sort = std::get_if<SortOperator>(&node_.children[0].operation);
     require(exchange.merge_keys.empty() || (sort != nullptr && sort->keys == exchange.merge_keys &&
@@ -382,9 +399,8 @@ void validate_subtree(const QueryPlan& plan, const PlanNode& node,
                     "the id is too large or not unique");
   validator.validate();
   // A cycle of shared plans would never finish.
-  if (const auto* scan = std::get_if<SharedScanOperator>(&node.operation)) {
-    validator.require(scan->plan_index < readable_plan_count,
-                      "the shared plan is not an earlier one");
+  if (const std::optional<uint32_t> plan_index = find_scanned_plan_index(node)) {
+    validator.require(*plan_index < readable_plan_count, "the shared plan is not an earlier one");
   }
   const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
   for (const PlanNode& child : node.children) {

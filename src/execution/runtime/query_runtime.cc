@@ -120,7 +120,11 @@ std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPl
   }
   runtime->add_slices(context.plan->root, root_slice);
   context.summaries = SummaryExchange::create(context);
-  if (context.summaries) runtime->add_slice(context.plan->root).is_summary_exchange = true;
+  if (context.summaries) {
+    Slice& slice = runtime->add_slice(context.plan->root);
+    slice.is_summary_exchange = true;
+    context.summaries->add_difference_scans(slice.context);
+  }
   return runtime;
 }
 
@@ -166,9 +170,8 @@ void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
           std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake);
     }
   }
-  const auto* shared_scan = std::get_if<SharedScanOperator>(&node.operation);
-  if (shared_scan != nullptr && enclosing_slice != nullptr) {
-    context_.shared_rows.at(shared_scan->plan_index)->add_scan(enclosing_slice->context.wake);
+  if (enclosing_slice != nullptr && find_scanned_plan_index(node)) {
+    find_scanned_rows(context_, node)->add_scan(enclosing_slice->context.wake);
   }
   if (enclosing_slice != nullptr || child_slice != nullptr) context_.counters[node.id];
   for (const PlanNode& child : node.children) add_slices(child, child_slice);

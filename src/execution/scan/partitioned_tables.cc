@@ -1,5 +1,7 @@
 #include "execution/scan/partitioned_tables.h"
 
+#include <absl/hash/hash.h>
+
 namespace mpp {
 namespace {
 
@@ -24,6 +26,14 @@ void add_unions(const PlanNode& node, TableSnapshots& tables) {
 }
 
 }  // namespace
+
+void add_scanned_partition(ScanOperator& scan, StorageId storage_id) {
+  // No real storage id has this bit.
+  constexpr StorageId kUnionFlag = StorageId{1} << 63;
+  if (scan.partition_storage_ids.empty()) scan.partition_storage_ids = {scan.storage_id};
+  scan.partition_storage_ids.push_back(storage_id);
+  scan.storage_id = absl::HashOf(scan.storage_id, storage_id) | kUnionFlag;
+}
 
 void add_partitioned_tables(const QueryPlan& plan, TableSnapshots& tables) {
   visit_roots(plan, [&](const PlanNode& root) { add_unions(root, tables); });

@@ -6,6 +6,9 @@
 
 namespace mpp {
 
+// Makes `scan` also read the partition `storage_id`, which has the same columns.
+void add_scanned_partition(ScanOperator& scan, StorageId storage_id);
+
 // Returns the storages that must be captured for `scan`.
 inline std::span<const StorageId> list_storage_ids(const ScanOperator& scan) {
   if (scan.partition_storage_ids.empty()) return {&scan.storage_id, 1};

@@ -56,16 +56,18 @@ std::deque<TopRowsThreshold> make_thresholds(const ScanOperator& scan,
 ScanState::ScanState(const OperatorContext& context,
                      std::shared_ptr<const TableSnapshot> table_snapshot,
                      std::span<const JoinFilter> join_filters, BackgroundReads background_reads,
-                     std::span<const TopRowsRequirement> top_rows)
+                     std::span<const TopRowsRequirement> top_rows, const DifferenceRows* difference)
     : scan(std::get<ScanOperator>(context.node.operation)),
       evaluation(context.evaluation),
       counters(context.counters),
       table(table_snapshot ? std::move(table_snapshot) : std::make_shared<TableSnapshot>()),
       filters(define_filters(scan, join_filters)),
+      deletions(difference != nullptr && difference->has_deleted_rows() ? difference : nullptr),
       thresholds(make_thresholds(scan, top_rows)),
-      morsels(
-          select_scan_segments(*table, scan, filters, thresholds), std::move(background_reads),
-          std::ranges::any_of(top_rows, [](const auto& each) { return each.key.is_descending; })) {
+      morsels(select_scan_segments(*table, scan, filters, thresholds, deletions != nullptr),
+              std::move(background_reads), std::ranges::any_of(top_rows, [](const auto& each) {
+                return each.key.is_descending;
+              })) {
   if (thresholds.empty()) morsels.join_running_scans();
   uint64_t pruned_count = table->get_totals().row_group_count;
   for (const ScanSegment& segment : morsels.get_segments()) {
@@ -79,6 +81,9 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
   state.morsels.add_reader();
   for (const FilterDefinition& definition : state.filters) {
     filters_.push_back(std::make_unique<ScanFilter>(definition, state.evaluation));
+  }
+  if (state.deletions != nullptr) {
+    deleted_row_filter_ = std::make_unique<DeletedRowFilter>(*state.deletions, state.evaluation);
   }
 }
 
@@ -159,6 +164,10 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
   if (deleted_positions && !selection.is_empty()) {
     remove_deleted_rows(*deleted_positions, group_index_, selection);
   }
+  if (deleted_row_filter_ && segment_->visible->shard_id != kInvalidShardId &&
+      !selection.is_empty()) {
+    deleted_row_filter_->apply(cursor_, group_index_, selection);
+  }
   apply_each(error_free_end, undecided_filters_.end());
 }
 
@@ -177,6 +186,7 @@ bool RowGroupSelector::begin_segment() {
       }
     }
   }
+  if (deleted_row_filter_) deleted_row_filter_->begin_segment();
   candidate_positions_.reset();
   if (state_.scan.sample_fraction < 1) {
     candidate_positions_ =

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "execution/scan/morsel_queue.h"
+#include "execution/scan/scan_difference.h"
 #include "execution/scan/scan_filter.h"
 
 namespace mpp {
@@ -14,13 +15,16 @@ namespace mpp {
 struct ScanState {
   ScanState(const OperatorContext& context, std::shared_ptr<const TableSnapshot> table_snapshot,
             std::span<const JoinFilter> join_filters, BackgroundReads background_reads = {},
-            std::span<const TopRowsRequirement> top_rows = {});
+            std::span<const TopRowsRequirement> top_rows = {},
+            const DifferenceRows* difference = nullptr);
 
   const ScanOperator& scan;
   const EvaluationContext& evaluation;
   OperatorCounters& counters;
   const std::shared_ptr<const TableSnapshot> table;
   const std::vector<FilterDefinition> filters;
+  // Null unless the scan has a difference with deleted rows.
+  const DifferenceRows* const deletions;
   // If there are any, a row group is skipped unless one of them needs it.
   std::deque<TopRowsThreshold> thresholds;
   // Indexes in ScanOperator::columns.
@@ -74,6 +78,7 @@ class RowGroupSelector {
   std::vector<std::unique_ptr<ScanFilter>> filters_;
   // The filters that the bounds of the current row group do not decide.
   std::vector<ScanFilter*> undecided_filters_;
+  std::unique_ptr<DeletedRowFilter> deleted_row_filter_;
   Morsel morsel_;
   // Null unless the current morsel was deferred.
   std::shared_ptr<const SegmentLoad> load_;

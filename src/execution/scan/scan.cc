@@ -182,8 +182,10 @@ class Scan final : public Source {
  public:
   Scan(const OperatorContext& context, std::shared_ptr<const TableSnapshot> table,
        std::span<const JoinFilter> join_filters, std::span<const ColumnId> output_columns,
-       BackgroundReads background_reads, std::span<const TopRowsRequirement> top_rows)
-      : state_(context, std::move(table), join_filters, std::move(background_reads), top_rows) {
+       BackgroundReads background_reads, std::span<const TopRowsRequirement> top_rows,
+       const DifferenceRows* difference)
+      : state_(context, std::move(table), join_filters, std::move(background_reads), top_rows,
+               difference) {
     for (const ColumnId column_id : output_columns) {
       state_.output_column_indexes.push_back(find_column_index(state_.scan, column_id));
     }
@@ -212,9 +214,11 @@ std::unique_ptr<Source> make_scan(const OperatorContext& context,
                                   std::vector<JoinFilter> join_filters,
                                   std::vector<ColumnId> output_columns,
                                   BackgroundReads background_reads,
-                                  std::span<const TopRowsRequirement> top_rows) {
+                                  std::span<const TopRowsRequirement> top_rows,
+                                  const DifferenceRows* difference) {
+  if (difference != nullptr) table = difference->add_inserted_rows(std::move(table));
   return std::make_unique<Scan>(context, std::move(table), join_filters, output_columns,
-                                std::move(background_reads), top_rows);
+                                std::move(background_reads), top_rows, difference);
 }
 
 }  // namespace mpp

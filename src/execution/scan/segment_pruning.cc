@@ -92,7 +92,9 @@ std::vector<ScanSegment> order_by_rank(std::span<const ScanSegment> segments,
 
 std::vector<ScanSegment> select_scan_segments(const TableSnapshot& table, const ScanOperator& scan,
                                               std::span<const FilterDefinition> filters,
-                                              const std::deque<TopRowsThreshold>& thresholds) {
+                                              const std::deque<TopRowsThreshold>& thresholds,
+                                              bool has_further_deletions) {
+  const bool emits_all_rows = filters.empty() && !has_further_deletions;
   const BoundsFilter may_have_rows(scan, filters);
   std::vector<ScanSegment> segments;
   const auto get_column = [&](const FilterDefinition& filter) {
@@ -105,7 +107,7 @@ std::vector<ScanSegment> select_scan_segments(const TableSnapshot& table, const 
     });
     if (lookup == filters.end()) {
       std::vector<TopRowsThreshold::Rank> last_ranks;
-      for (size_t index = 0; filters.empty() && index < thresholds.size(); ++index) {
+      for (size_t index = 0; emits_all_rows && index < thresholds.size(); ++index) {
         last_ranks.push_back(thresholds[index].find_guaranteed_rank(shard.segments));
       }
       const auto may_be_needed = [&](BoundsList bounds) {

@@ -18,9 +18,11 @@ struct ScanSegment {
 };
 
 // Returns the segments that neither their stored bounds nor a key directory exclude, without
-// opening any. The most promising ones for `thresholds` come first.
+// opening any. The most promising ones for `thresholds` come first. `has_further_deletions` says
+// that the scan omits rows that `table` has.
 std::vector<ScanSegment> select_scan_segments(const TableSnapshot& table, const ScanOperator& scan,
                                               std::span<const FilterDefinition> filters,
-                                              const std::deque<TopRowsThreshold>& thresholds);
+                                              const std::deque<TopRowsThreshold>& thresholds,
+                                              bool has_further_deletions = false);
 
 }  // namespace mpp

@@ -4,6 +4,8 @@
 #include "planner/column_pruning.h"
 #include "planner/common_subplans.h"
 #include "planner/coordinator_reduction.h"
+#include "planner/derived/copies/copy_attachment.h"
+#include "planner/derived/copies/copy_choice.h"
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
@@ -79,8 +81,8 @@ void TableInfo::apply_version_range(const VersionRange& versions) {
   row_count = std::max(row_count * kChangedFraction, kMinChangedRowCount);
 }
 
-QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input,
-                        const DerivedCandidates& /*candidates*/, DerivedTableReport& /*report*/) {
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input, const DerivedCandidates& candidates,
+                        DerivedTableReport& report) {
   plan.node_count = input.node_count;
   const std::vector<ColumnId> expected_columns = plan.root.output_columns;
   const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input);
@@ -103,18 +105,20 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input,
       has_streaming_append(plan.root)) {
     input.options.broadcast_history = nullptr;
   }
+  const std::vector<CopyRead> copy_reads = choose_copies(plan, input, candidates, report);
   plan.root = distribute_plan(plan, std::move(plan.root), input);
   prune_plan(plan, remove_duplicates(columns));
   distribute_shared_plans(plan);
   plan.root = restore_output_columns(plan, std::move(plan.root), expected_columns, columns);
-  uint32_t next_id = 0;
   visit_roots(plan, [&](PlanNode& root) {
     consolidate_slices(plan, root, input);
     if (input.are_sent_bytes_costly) visit_plan(root, order_narrow_rows);
-    assign_node_ids(root, next_id);
   });
   finish_row_limits(plan, input);
+  attach_copies(plan, input, copy_reads, report);
   restrict_plan_to_key_shards(plan, input);
+  uint32_t next_id = 0;
+  visit_roots(plan, [&](PlanNode& root) { assign_node_ids(root, next_id); });
   return plan;
 }
 

@@ -4,6 +4,7 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/repeatable_order.h"
+#include "execution/scan/partitioned_tables.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
 
@@ -196,16 +197,10 @@ void Binder::add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool
 }
 
 void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId storage_id) {
-  // No real storage id has this bit.
-  constexpr StorageId kUnionFlag = StorageId{1} << 63;
   BoundTable& table = bound_.tables[scan.table_index];
-  if (scan.partition_storage_ids.empty()) {
-    scan.partition_storage_ids = {scan.storage_id};
-    table.partition_oids = {table.relation_oid};
-  }
-  scan.partition_storage_ids.push_back(storage_id);
+  if (table.partition_oids.empty()) table.partition_oids = {table.relation_oid};
   table.partition_oids.push_back(relation_oid);
-  scan.storage_id = absl::HashOf(scan.storage_id, storage_id) | kUnionFlag;
+  add_scanned_partition(scan, storage_id);
 }
 
 List* Binder::list_members(Relation parent, int index, const Scope& scope) {
@@ -310,7 +305,11 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   if (is_change_scan(*entry)) numbers.push_back(kIsDeletedAttribute);
   numbers.insert(numbers.end(), {SelfItemPointerAttributeNumber, TableOidAttributeNumber,
                                  kIntegerTableOidAttribute});
+  const uint32_t reference_id = get_operator<ScanOperator>(scans[0])->table_index;
   for (size_t child = 0; child < scans.size(); ++child) {
+    BoundTable& table = bound_.tables[get_operator<ScanOperator>(scans[child])->table_index];
+    table.reference_id = reference_id;
+    table.reference_scan_count = scans.size();
     add_system_columns(scans[child], *entry, reads_table_oid, append.child_columns[child]);
   }
   columns = append.child_columns[0];

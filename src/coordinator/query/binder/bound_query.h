@@ -71,6 +71,9 @@ struct BoundTable {
   // Whether row security or a security_barrier view may hide rows of the table from the current
   // user. Set by optimize_bound_query().
   bool has_hidden_rows = false;
+  // The scans of the partitions of one table reference have the same id, and this is their number.
+  uint32_t reference_id = 0;
+  uint32_t reference_scan_count = 1;
 };
 
 struct BoundQuery {

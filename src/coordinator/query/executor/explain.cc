@@ -233,10 +233,10 @@ class PlanPrinter {
       print_postgres_plan(scan_.get_postgres_query(scan->source_index));
     }
     // A shared plan is printed below the first of its scans.
-    const auto* shared_scan = std::get_if<SharedScanOperator>(&node.operation);
+    const std::optional<uint32_t> plan_index = find_scanned_plan_index(node);
     std::span children = node.children;
-    if (shared_scan != nullptr && printed_shared_plans_.insert(shared_scan->plan_index).second) {
-      const SharedPlan& shared = scan_.get_plan().shared_plans[shared_scan->plan_index];
+    if (plan_index && printed_shared_plans_.insert(*plan_index).second) {
+      const SharedPlan& shared = scan_.get_plan().shared_plans[*plan_index];
       children = {&shared.root, 1};
       child_slice = {++slice_count_, describe_location(scan_.get_plan(), shared.processes)};
     }

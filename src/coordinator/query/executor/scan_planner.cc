@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "coordinator/catalog/row_visibility.h"
+#include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/rescans.h"
@@ -154,6 +155,10 @@ bool ScanPlanner::avoid_plan_failure(const std::string& code) {
     options_.broadcast_history = nullptr;
     return true;
   }
+  if (code == sqlstate::kCopyLimitExceeded) {
+    return !std::exchange(options_.avoids_relayed_differences, true) ||
+           !std::exchange(avoids_derived_tables_, true);
+  }
   if (code == sqlstate::kGroupPruningFailed) {
     return !std::exchange(options_.avoids_group_pruning, true);
   }
@@ -169,6 +174,7 @@ bool ScanPlanner::may_be_derived_table_error(const Error& error) const {
 
 void ScanPlanner::record_plan_success() const {
   if (!plan_) return;
+  for (const Oid object_oid : bound_.derived_tables.used_ids) record_derived_table_use(object_oid);
   for (const ExchangeOperator* exchange : list_cached_broadcasts(*plan_)) {
     get_broadcast_history().record_success(exchange->cache_id, exchange->caching);
   }

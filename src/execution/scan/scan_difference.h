@@ -1,0 +1,68 @@
+#pragma once
+
+// Applies a ScanDifference. Its inserted rows become further segments of the table, so that every
+// filter treats them like stored rows. Its deleted rows are removed from each row group's
+// selection.
+
+#include <memory>
+#include <vector>
+
+#include "execution/scan/scan_filter.h"
+
+namespace mpp {
+
+// The rows of a difference in one process. Immutable.
+class DifferenceRows {
+ public:
+  // `batches` have the columns of `scan`, followed by the sign.
+  DifferenceRows(const ScanOperator& scan, std::span<const Batch> batches);
+
+  // Returns `table` with the inserted rows, as a shard with kInvalidShardId.
+  [[nodiscard]] std::shared_ptr<const TableSnapshot> add_inserted_rows(
+      std::shared_ptr<const TableSnapshot> table) const;
+  [[nodiscard]] bool has_deleted_rows() const { return deleted_identities_.row_count > 0; }
+
+ private:
+  friend class DeletedRowFilter;
+
+  void store_inserted_rows(const ScanOperator& scan, const Batch& rows);
+  void index_deleted_rows();
+  // `hash` is the hash_keys() of that row.
+  [[nodiscard]] bool is_deleted(const Batch& identities, uint32_t row, uint64_t hash) const;
+
+  ShardSnapshot inserted_rows_;
+  // Indexes in ScanOperator::columns.
+  std::vector<size_t> identity_indexes_;
+  Batch deleted_identities_;
+  // The hash and the index of each of those rows, ascending.
+  std::vector<std::pair<uint64_t, uint32_t>> deleted_hashes_;
+  // Passes at least the deleted rows. It tests the identity column with the most distinct values.
+  FilterDefinition candidate_filter_;
+  // The distinct deleted values of that column, ascending; empty unless they are plain integers.
+  std::vector<int64_t> deleted_integers_;
+};
+
+// One reader's state for removing the deleted rows of a difference from stored segments.
+class DeletedRowFilter {
+ public:
+  // Precondition: difference.has_deleted_rows().
+  DeletedRowFilter(const DifferenceRows& difference, const EvaluationContext& evaluation)
+      : difference_(difference), candidate_filter_(difference.candidate_filter_, evaluation) {}
+
+  void begin_segment() { is_segment_bound_ = false; }
+  // Precondition: `selection` is not empty.
+  void apply(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection);
+
+ private:
+  // Returns false, with no effect, unless few deleted integers are within the row group's bounds.
+  bool try_compare_integers(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection);
+  void remove_deleted_candidates(SegmentCursor& cursor, uint32_t group_index,
+                                 RowSelection& selection);
+
+  const DifferenceRows& difference_;
+  ScanFilter candidate_filter_;
+  bool is_segment_bound_ = false;
+  RowSelection candidates_;
+};
+
+}  // namespace mpp
