@@ -105,6 +105,8 @@ endforeach()
 target_link_libraries(mpp_coordinator PUBLIC PkgConfig::LIBPQ)
 list(TRANSFORM server_layers PREPEND mpp_)
 add_library(pg_mpp MODULE)
+# Each loaded library adds five mappings, which the postmaster copies for every new session.
+target_link_options(pg_mpp PRIVATE LINKER:--as-needed)
 target_link_libraries(pg_mpp PRIVATE ${server_layers})
 set_target_properties(pg_mpp PROPERTIES PREFIX "")
 
