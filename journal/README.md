@@ -34,6 +34,8 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Mirrors and failover](mirrors.md), which shards have replaced
 - [The standby coordinator](standby-coordinator.md)
 - [Automatic promotion, and no stale reads](automatic-succession.md)
+- [Witnesses for commit positions](witnesses.md)
+- [Costs that grew with the node count](flat-costs.md)
 - [The cost of a round trip](round-trip-cost.md)
 - [Key lookups and two-row transfers](short-transactions.md)
 

@@ -107,6 +107,22 @@ def test_lost_witnesses_are_replaced_and_no_longer_needed_for_a_start(cluster):
     assert cluster.execute("TABLE notes") == [(1,), (1,)]
 
 
+def test_restored_and_shrunken_cluster_needs_no_former_witness(cluster, tmp_path):
+    cluster.execute(NOTE)
+    run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+    cluster.stop(is_immediate=True)
+    cluster.close_connections()
+    shutil.rmtree(cluster.directory)
+    layout = ("--dir", cluster.directory, "--port", cluster.port)
+    run_mppctl("restore", "--from", tmp_path / "backup", *layout)
+    wait_for_witnesses(cluster, cluster.data_nodes[:5])
+    cluster.resize(1)
+    cluster.kill()
+    cluster.start()
+    assert cluster.execute("TABLE notes") == [(1,)]
+    assert cluster.execute("TABLE mpp.witnesses") == []
+
+
 @pytest.mark.parametrize("survivor_name", ["coordinator", "standby"])
 def test_restarted_server_wins_an_election_only_with_two_witnesses(start_cluster, survivor_name):
     delays = {"mpp.promotion_delay": 0, "mpp.detachment_delay": 0}
