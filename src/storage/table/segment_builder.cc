@@ -68,6 +68,26 @@ std::vector<ColumnNumber> choose_lookup_columns(const NumberedRows& rows,
   return lookup_columns;
 }
 
+// Returns whether the table is distributed and sorted by a string column with many values whose
+// order keys are mostly equal, so that the bounds of the row groups cannot locate a value.
+bool needs_sort_column_index(const NumberedRows& rows, const SegmentDesign& design) {
+  if (design.order_by.empty() ||
+      design.distribution_columns != std::vector{design.order_by.front()})
+    return false;
+  const Vector* column = rows.find_column(design.order_by.front());
+  if (column == nullptr || column->row_count <= kRowGroupRowCount ||
+      get_physical_type(column->type_id) != PhysicalType::kString ||
+      !has_comparable_bounds(column->type_id))
+    return false;
+  std::vector<uint32_t> first_rows;
+  for (uint32_t row = 0; row < column->row_count; row += kRowGroupRowCount)
+    first_rows.push_back(row);
+  const std::vector<int64_t> keys =
+      compute_order_keys(flatten_vector(select_rows(*column, first_rows)));
+  return 2 * absl::flat_hash_set<int64_t>(keys.begin(), keys.end()).size() <= keys.size() &&
+         count_distinct_in_sample(*column) >= kSampleRowCount / 2;
+}
+
 // Dates and then integers are the columns most likely to correlate with the order of insertion.
 std::vector<ColumnNumber> choose_bounded_columns(const NumberedRows& rows,
                                                  const SegmentDesign& design) {
@@ -228,6 +248,8 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   SegmentMetadata metadata = describe_rows(rows, std::move(design));
   std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
   indexed_columns.push_back(kRowIdColumn);
+  if (needs_sort_column_index(rows, metadata.design))
+    indexed_columns.push_back(metadata.design.order_by.front());
   // With the same index, the two columns have the same bytes, which the segment stores once.
   if (do_origins_equal_row_ids(rows)) indexed_columns.push_back(kOriginColumn);
   const std::vector<ColumnNumber> bounded_columns = choose_bounded_columns(rows, metadata.design);
