@@ -3,16 +3,38 @@
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/query/binder/table_statistics.h"
+#include "coordinator/query/optimization/copy_candidates.h"
 #include "coordinator/query/query_settings.h"
 #include "planner/driver/optimizer.h"
+#include "planner/plan_tree.h"
 
 namespace mpp {
 namespace {
 
-// Appends the storage tables and the change scans of the candidates to bound.tables.
-DerivedCandidates list_derived_candidates(BoundQuery& /*bound*/, Snapshot /*snapshot*/) {
-  return {.is_forced = is_view_rewrite_forced()};
+// Appends the storage tables and the change scans of the candidates to bound.tables and `infos`.
+DerivedCandidates list_derived_candidates(BoundQuery& bound, Snapshot snapshot,
+                                          std::vector<TableInfo>& infos) {
+  std::vector<Oid> source_oids;
+  for (const BoundTable& table : bound.tables) {
+    if (table.versions.is_current()) append_unique(source_oids, table.named_oid);
+  }
+  const DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
+  for (const UnusableDerivedTable& table : tables.rejected) {
+    bound.derived_tables.record_rejection(table.object_oid, table.reason);
+  }
+  DerivedCandidates candidates{.is_forced = is_view_rewrite_forced()};
+  // Copies come last, because they can also replace the scans that views add.
+  describe_new_tables(bound, snapshot, infos);
+  for (const DerivedTable& table : tables.usable) {
+    if (table.kind != DerivedKind::kCopy) continue;
+    if (auto copy = describe_copy_candidate(table, bound))
+      candidates.copies.push_back(std::move(*copy));
+  }
+  // A copy is planned with the statistics of its source.
+  infos.resize(bound.tables.size());
+  return candidates;
 }
 
 }  // namespace
@@ -28,9 +50,9 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
-  if (options.may_read_derived_tables) {
-    candidates = list_derived_candidates(bound, snapshot);
-    describe_new_tables(bound, snapshot, input.tables);
+  if (options.may_read_derived_tables && snapshot != InvalidSnapshot &&
+      snapshot->snapshot_type == SNAPSHOT_MVCC) {
+    candidates = list_derived_candidates(bound, snapshot, input.tables);
   }
   const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
   input.estimator = estimator.get();

@@ -1,5 +1,6 @@
 #include "planner/derived/copies/copy_attachment.h"
 
+#include "execution/pipeline/columns.h"
 #include "planner/expression_constructors.h"
 #include "planner/node_placeholders.h"
 #include "planner/predicates.h"
@@ -134,13 +135,19 @@ class CopyAttachment {
   PlanNode make_difference(ScanOperator stored_scan, const CopyCandidate& copy,
                            const std::vector<NodeIndex>& processes, double table_row_count) {
     const auto column_count = std::ssize(stored_scan.columns);
-    ExchangeOperator exchange{.kind = ExchangeKind::kRepartition, .receivers = processes};
+    std::vector<ColumnId> keys;
     for (const ScanColumn& key : std::span(copy.stored_scan.columns).first(copy.key_column_count)) {
-      exchange.keys.push_back(require_column(stored_scan, key.schema));
+      keys.push_back(require_column(stored_scan, key.schema));
     }
-    exchange.senders = {copy.change_scans.front().is_replicated ? kAnyNode : kShardNodes};
-    PlanNode root =
-        move_rows(make_change_scans(stored_scan, copy), std::move(exchange), table_row_count);
+    PlanNode root = make_change_scans(stored_scan, copy);
+    const std::vector<ColumnId> stored_columns = get_defined_columns(stored_scan);
+    for (ColumnId& key : keys) key = root.output_columns[find_column_index(stored_columns, key)];
+    root = move_rows(std::move(root),
+                     {.kind = ExchangeKind::kRepartition,
+                      .keys = std::move(keys),
+                      .senders = {copy.change_scans.front().is_replicated ? kAnyNode : kShardNodes},
+                      .receivers = processes},
+                     table_row_count);
     root.output_columns.erase(root.output_columns.begin() + column_count,
                               root.output_columns.end() - 1);
     return root;
