@@ -1,0 +1,43 @@
+#include "coordinator/derived/maintenance/change_counts.h"
+
+#include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived/maintenance/maintenance_query.h"
+#include "coordinator/query/binder/plan_builder.h"
+
+namespace mpp {
+
+ChangeCounts count_changes(const DerivedSource& source, const VersionRange& versions,
+                           std::span<const ColumnNumber> nullable_columns) {
+  if (source.members.empty()) return {};
+  BoundQuery query;
+  QueryPlan& plan = query.plan;
+  std::vector<ColumnNumber> numbers = {kChangeSignColumn};
+  numbers.insert(numbers.end(), nullable_columns.begin(), nullable_columns.end());
+  PlanNode changes = make_source_scan(query, source, numbers, versions);
+  const Expression is_deleted = make_comparison(
+      Comparison::kLess, make_column(plan, changes.output_columns.front()), make_int64(0));
+  Expression has_null = make_operation(ExpressionKind::kOr, kBoolType, {make_boolean(false)});
+  for (const ColumnId column_id : std::span(changes.output_columns).subspan(1))
+    has_null.arguments.push_back(make_is_null(make_column(plan, column_id)));
+  AggregateOperator counts;
+  std::vector<ColumnId> count_columns;
+  for (const Expression& filter :
+       {make_not(is_deleted), is_deleted, make_and({is_deleted, has_null})}) {
+    count_columns.push_back(add_unique_aggregate(
+        plan, counts, {.filter = project_expression(plan, changes, filter)}, kInt64Type));
+  }
+  plan.root = make_node(std::move(counts), std::move(changes));
+  plan.root.output_columns = std::move(count_columns);
+  const std::vector<Value> row = fetch_query_rows(std::move(query)).at(0);
+  const auto get_count = [&](size_t index) -> uint64_t { return std::get<int64_t>(row[index]); };
+  return {get_count(0), get_count(1), get_count(2)};
+}
+
+uint64_t count_pending_rows(const DerivedTable& table) {
+  uint64_t row_count = 0;
+  for (const DerivedSource& source : table.sources)
+    row_count += count_changes(inspect_source(source.table_oid).source, {table.base}).get_total();
+  return row_count;
+}
+
+}  // namespace mpp

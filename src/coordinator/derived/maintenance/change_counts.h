@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/derived/catalog/derived_table.h"
+#include "storage/version_range.h"
+
+namespace mpp {
+
+// An update is one insertion and one deletion.
+struct ChangeCounts {
+  uint64_t inserted_row_count = 0;
+  uint64_t deleted_row_count = 0;
+  // The deleted rows with a NULL in one of the `nullable_columns` of count_changes().
+  uint64_t deleted_null_row_count = 0;
+
+  [[nodiscard]] uint64_t get_total() const { return inserted_row_count + deleted_row_count; }
+};
+
+// Runs a change scan with the active snapshot. Throws Error or PostgresError.
+ChangeCounts count_changes(const DerivedSource& source, const VersionRange& versions,
+                           std::span<const ColumnNumber> nullable_columns = {});
+
+// Returns the number of changes in all sources of the usable `table` between its base and the
+// active snapshot. Throws Error or PostgresError.
+uint64_t count_pending_rows(const DerivedTable& table);
+
+}  // namespace mpp

@@ -1,0 +1,130 @@
+#include "coordinator/derived/maintenance/copy_maintenance.h"
+
+#include "common/fault_point.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/derived/maintenance/change_counts.h"
+#include "coordinator/derived/maintenance/maintenance_query.h"
+#include "coordinator/query/binder/plan_builder.h"
+#include "planner/value_identity.h"
+#include "postgres/postgres_objects.h"
+
+namespace mpp {
+namespace {
+
+// A stored row has the same bytes as its source row, so even opaque values can be compared.
+Expression make_comparable_column(const QueryPlan& plan, ColumnId column_id) {
+  const Expression column = make_column(plan, column_id);
+  return column.type.id == TypeId::kOpaque ? make_function("relabel", kTextType, {column}) : column;
+}
+
+// Returns the source columns by which a stored row is found. The identity alone would suffice. The
+// key keeps the stored rows on their node, and the sort columns let their scan skip row groups.
+std::vector<ColumnNumber> list_search_columns(const DerivedTable& copy) {
+  const std::vector<ColumnNumber>& columns = copy.copy.source_columns;
+  std::vector<ColumnNumber> numbers(columns.begin(), columns.begin() + copy.copy.key_column_count);
+  const auto storage = describe_table(OpenRelation(copy.storage_oid).get());
+  for (const ColumnNumber number : storage->schema.order_by)
+    append_unique(numbers, columns[number - 1]);
+  for (const ColumnNumber number : copy.copy.identity_columns) append_unique(numbers, number);
+  return numbers;
+}
+
+class CopyAdvance {
+ public:
+  CopyAdvance(const DerivedTable& copy, const DistributedSnapshot& new_base)
+      : copy_(copy),
+        versions_{copy.base, new_base},
+        search_columns_(list_search_columns(copy)),
+        counts_(count_changes(copy.sources.front(), versions_, search_columns_)) {}
+
+  // A new row may have the identity of a deleted one, so the deletions are first.
+  [[nodiscard]] uint64_t apply_changes() const {
+    uint64_t row_count = 0;
+    if (counts_.deleted_row_count > counts_.deleted_null_row_count)
+      row_count += delete_stored_rows(make_search_query(false), copy_.storage_oid);
+    if (counts_.deleted_null_row_count > 0)
+      row_count += delete_stored_rows(make_search_query(true), copy_.storage_oid);
+    hit_fault_point("derived_after_delete");
+    // Each deletion without a stored row has canceled one insertion.
+    if (counts_.inserted_row_count + row_count == counts_.deleted_row_count) return row_count;
+    BoundQuery query;
+    query.plan.root = make_net_changes(query, Comparison::kGreater);
+    return row_count + insert_stored_rows(std::move(query), copy_.storage_oid);
+  }
+
+ private:
+  // Emits the copy's columns for the changes whose sign has that relation to 0. The two rows of an
+  // update cancel each other if they are identical in those columns.
+  PlanNode make_net_changes(BoundQuery& query, Comparison sign_comparison) const {
+    std::vector<ColumnNumber> numbers = copy_.copy.source_columns;
+    numbers.push_back(kChangeSignColumn);
+    PlanNode changes = make_source_scan(query, copy_.sources.front(), numbers, versions_);
+    std::vector<ColumnId> columns = changes.output_columns;
+    ColumnId sign = columns.back();
+    columns.pop_back();
+    if (counts_.inserted_row_count > 0 && counts_.deleted_row_count > 0) {
+      AggregateOperator grouping;
+      sign =
+          add_unique_aggregate(query.plan, grouping,
+                               {.function = AggregateFunction::kSum, .argument = sign}, kInt64Type);
+      changes = group_identical_rows(query.plan, std::move(changes), columns, std::move(grouping));
+    }
+    changes = add_filter(
+        std::move(changes),
+        {make_comparison(sign_comparison, make_column(query.plan, sign), make_int64(0))});
+    changes.output_columns = std::move(columns);
+    return changes;
+  }
+
+  [[nodiscard]] bool is_nullable(ColumnNumber number) const {
+    const std::vector<ColumnNumber>& identity = copy_.copy.identity_columns;
+    return contains(identity, kRowIdColumn) ? number != kRowIdColumn : !contains(identity, number);
+  }
+
+  // Emits the locators of the deleted rows with, or without, a NULL in a search column. Only a
+  // plain equality is a join key, so the first kind needs a slower join.
+  [[nodiscard]] BoundQuery make_search_query(bool has_nulls) const {
+    BoundQuery query;
+    PlanNode stored = make_storage_scan(query, copy_.storage_oid);
+    PlanNode deleted = make_net_changes(query, Comparison::kLess);
+    const ColumnId locator = stored.output_columns.back();
+    JoinOperator join{.kind = JoinKind::kSemi};
+    Expression null_filter = make_operation(ExpressionKind::kOr, kBoolType, {});
+    for (size_t index = 0; index < copy_.copy.source_columns.size(); ++index) {
+      const ColumnNumber number = copy_.copy.source_columns[index];
+      if (!contains(search_columns_, number)) continue;
+      const Expression left = make_comparable_column(query.plan, stored.output_columns[index]);
+      const Expression right = make_comparable_column(query.plan, deleted.output_columns[index]);
+      Expression& condition =
+          join.conditions.emplace_back(make_comparison(Comparison::kEqual, left, right));
+      if (!has_nulls || !is_nullable(number)) continue;
+      null_filter.arguments.push_back(make_is_null(left));
+      condition = make_operation(ExpressionKind::kOr, kBoolType,
+                                 {condition, make_and({make_is_null(left), make_is_null(right)})});
+    }
+    if (has_nulls) stored = add_filter(std::move(stored), {std::move(null_filter)});
+    query.plan.root = make_node(std::move(join), std::move(stored), std::move(deleted));
+    query.plan.root.output_columns = {locator};
+    return query;
+  }
+
+  const DerivedTable& copy_;
+  const VersionRange versions_;
+  const std::vector<ColumnNumber> search_columns_;
+  const ChangeCounts counts_;
+};
+
+}  // namespace
+
+uint64_t fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
+  BoundQuery query;
+  query.plan.root = make_source_scan(query, copy.sources.front(), copy.copy.source_columns,
+                                     {.to_snapshot = base});
+  return insert_stored_rows(std::move(query), copy.storage_oid);
+}
+
+uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base) {
+  return CopyAdvance(copy, new_base).apply_changes();
+}
+
+}  // namespace mpp
