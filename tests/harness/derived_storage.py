@@ -3,8 +3,6 @@
 import psycopg
 from psycopg.rows import TupleRow
 
-from harness.waiting import wait_until
-
 Connection = psycopg.Connection[TupleRow]
 
 
@@ -21,8 +19,7 @@ def is_valid(connection: Connection, name: str) -> bool:
 
 
 def check_stored_rows(connection: Connection, name: str, expected_query: str) -> None:
-    """Waits until the copy is valid, advances it, and compares its stored rows with the query's."""
-    wait_until(lambda: is_valid(connection, name))
+    """Advances or rebuilds the copy, and compares its stored rows with the query's."""
     connection.execute("SELECT mpp.advance_view(%s::regclass)", [name])
     stored_rows, expected_rows = (
         sorted(connection.execute(f"SELECT r::text FROM ({query}) AS r".encode()))
