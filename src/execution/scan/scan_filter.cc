@@ -15,6 +15,8 @@ constexpr double kMaxUsefulPassFraction = 0.8;
 constexpr uint32_t kSamplingPeriod = 16;
 // A filter is evaluated on a large dictionary once it has tested one row per this many entries.
 constexpr uint32_t kEntriesPerUnboundRow = 16;
+// Translating a string to the encoding of a row group costs about as much as decoding this many.
+constexpr uint32_t kRowsPerEncodedKey = 128;
 
 FilterDefinition define_conjunct(const ScanOperator& scan, const Expression& conjunct) {
   FilterDefinition definition{.expression = conjunct,
@@ -210,6 +212,29 @@ void ScanFilter::select_rows(const SegmentCursor& cursor, const Batch& batch) {
   evaluator_->select(batch, passed_rows_);
 }
 
+void ScanFilter::remove_unequal_strings(uint32_t group_index, RowSelection& selection) const {
+  if (column_ == nullptr || column_->get_type_id() != TypeId::kText || column_->has_dictionary() ||
+      !definition_.lookup_keys || definition_.lookup_keys->type_id != TypeId::kText ||
+      definition_.lookup_keys->row_count > selection.get_row_count() / kRowsPerEncodedKey) {
+    return;
+  }
+  const Vector keys = flatten_vector(*definition_.lookup_keys);
+  column_->remove_unequal_rows(group_index, {keys.get_values<std::string_view>(), keys.row_count},
+                               selection);
+}
+
+void ScanFilter::filter_decoded_rows(SegmentCursor& cursor, uint32_t group_index,
+                                     RowSelection& selection) {
+  Batch batch{.row_count = selection.get_row_count()};
+  for (const size_t index : definition_.column_indexes) {
+    ColumnCollector collector(cursor.get_column(index).schema.type.id, batch.row_count);
+    cursor.read_group(index, group_index, selection, collector);
+    batch.columns.push_back(collector.finish());
+  }
+  select_rows(cursor, batch);
+  selection.retain_ordinals(passed_rows_);
+}
+
 void ScanFilter::apply(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection) {
   const bool is_optional = definition_.key_filter && !definition_.key_filter->is_exact();
   const bool is_useless =
@@ -227,14 +252,8 @@ void ScanFilter::apply(SegmentCursor& cursor, uint32_t group_index, RowSelection
   if (is_predicate_sufficient_) {
     column_->filter_group(group_index, *predicate_, accepts_null_, selection);
   } else {
-    Batch batch{.row_count = row_count};
-    for (const size_t index : definition_.column_indexes) {
-      ColumnCollector collector(cursor.get_column(index).schema.type.id, row_count);
-      cursor.read_group(index, group_index, selection, collector);
-      batch.columns.push_back(collector.finish());
-    }
-    select_rows(cursor, batch);
-    selection.retain_ordinals(passed_rows_);
+    remove_unequal_strings(group_index, selection);
+    if (!selection.is_empty()) filter_decoded_rows(cursor, group_index, selection);
   }
   constexpr double kDecay = 0.875;
   tested_row_count_ = tested_row_count_ * kDecay + row_count;

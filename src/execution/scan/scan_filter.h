@@ -64,6 +64,9 @@ class ScanFilter {
   void bind_key_filter();
   void bind_expression();
   [[nodiscard]] double estimate_row_cost() const;
+  // For an equality on text, removes rows that the encoded strings rule out.
+  void remove_unequal_strings(uint32_t group_index, RowSelection& selection) const;
+  void filter_decoded_rows(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection);
   // Sets passed_rows_.
   void select_rows(const SegmentCursor& cursor, const Batch& batch);
 

@@ -167,6 +167,31 @@ TEST(ScanTest, EmitsTheRowsThatTheEvaluatorSelects) {
   }
 }
 
+TEST(ScanTest, FindsEqualStringsInEveryEncoding) {
+  constexpr int kFirstTextShape = 9;
+  for (int seed = 0; seed < 90; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const Vector column = make_shaped_column(random, kFirstTextShape + seed % 3, 9000);
+    ScanFixture fixture({column});
+    fixture.add_segment(0, column.row_count);
+    std::vector<Value> keys(1 + random() % 12);
+    std::vector<Expression> arguments = {make_column(0, {TypeId::kText})};
+    for (Value& key : keys) {
+      key = column.get_value(random() % column.row_count);
+      // Removing a leading zero changes the string but not its number.
+      auto* text = std::get_if<std::string>(&key);
+      if (text != nullptr && random() % 3 == 0) text->erase(random() % text->size(), 1);
+      arguments.push_back(make_constant(key, {TypeId::kText}));
+    }
+    fixture.scan.filters = {make_operation(ExpressionKind::kInList, kBoolean, arguments)};
+    const Batch expected =
+        select_rows(fixture.rows, select_equal_rows(column, make_vector(TypeId::kText, keys)));
+    ASSERT_TRUE(get_sorted_rows(fixture.run(fixture.column_ids)) ==
+                get_sorted_rows({&expected, 1}));
+  }
+}
+
 TEST(ScanTest, JoinFilterKeepsEveryMatchAndOnlyMatchesIfExact) {
   for (int seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);

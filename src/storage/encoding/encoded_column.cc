@@ -314,6 +314,19 @@ void EncodedColumn::filter_group(uint32_t group_index, const IntegerPredicate& p
   if (has_nulls) selection.retain_values(values, chunk.validity, accepts_null);
 }
 
+void EncodedColumn::remove_unequal_rows(uint32_t group_index,
+                                        std::span<const std::string_view> keys,
+                                        RowSelection& selection) const {
+  ChunkReader chunk(*this, group_index, selection);
+  const bool has_nulls = chunk.summary.null_count > 0;
+  RowSelection& values = has_nulls ? chunk.values : selection;
+  if (!values.is_empty()) {
+    remove_unequal_strings(chunk.reader, chunk.summary.value_count, keys, values);
+  }
+  if (!has_nulls) return;
+  values.is_empty() ? selection.clear() : selection.retain_values(values, chunk.validity, false);
+}
+
 IntegerStream EncodedColumn::open_integers(uint32_t group_index) const {
   const RowSelection no_rows;
   ChunkReader chunk(*this, group_index, no_rows);

@@ -58,6 +58,10 @@ class EncodedColumn : public CachedObject {
   // Precondition: the stored keys are codes or integers.
   void filter_group(uint32_t group_index, const IntegerPredicate& predicate, bool accepts_null,
                     RowSelection& selection) const;
+  // Removes the NULL rows, and other rows that equal none of `keys` if that needs no decoding.
+  // Precondition: the column is kString and has no dictionary.
+  void remove_unequal_rows(uint32_t group_index, std::span<const std::string_view> keys,
+                           RowSelection& selection) const;
   // Precondition: `selection` is not empty.
   void read_group(uint32_t group_index, const RowSelection& selection,
                   ColumnCollector& collector) const;

@@ -136,10 +136,35 @@ void format_short_numbers(std::span<int64_t> numbers, std::string_view prefix,
   }
 }
 
+struct NumberFormat {
+  size_t min_digit_count;
+  std::string_view prefix;
+};
+
+NumberFormat read_number_format(CompactReader& reader) {
+  const size_t min_digit_count = reader.read_count(kMaxDigitCount);
+  return {min_digit_count, reader.read_bytes(reader.read_count(kMaxPrefixLength))};
+}
+
+void remove_unequal_numbers(CompactReader& reader, uint32_t value_count,
+                            std::span<const std::string_view> keys, RowSelection& selection) {
+  const auto [min_digit_count, prefix] = read_number_format(reader);
+  const IntegerStream stream(reader, value_count);
+  std::vector<int64_t> numbers;
+  for (const std::string_view& key : keys) {
+    if (int64_t number = 0; try_parse_numbers({&key, 1}, prefix, min_digit_count, &number)) {
+      numbers.push_back(number);
+    }
+  }
+  const IntegerPredicate predicate = IntegerPredicate::from_values(numbers);
+  const Match match = predicate.match_range(stream.get_bounds());
+  if (match == Match::kNone) selection.clear();
+  if (match == Match::kSome) stream.filter(predicate, selection);
+}
+
 void decode_numbers(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
                     std::string_view* values, StringArena& arena) {
-  const size_t min_digit_count = reader.read_count(kMaxDigitCount);
-  const std::string_view prefix = reader.read_bytes(reader.read_count(kMaxPrefixLength));
+  const auto [min_digit_count, prefix] = read_number_format(reader);
   int64_t numbers[kRowGroupRowCount + kOutputPaddingCount];
   const IntegerStream stream(reader, value_count);
   stream.decode(selection, numbers);
@@ -235,6 +260,16 @@ void decode_symbols(CompactReader& reader, uint32_t value_count, const RowSelect
   decompressor.decompress({values, selection.get_row_count()}, arena);
 }
 
+void remove_unequal_symbols(CompactReader& reader, uint32_t value_count,
+                            std::span<const std::string_view> keys, RowSelection& selection) {
+  const SymbolDecompressor decompressor(reader);
+  std::string_view values[kRowGroupRowCount];
+  read_concatenation(reader, value_count, selection, values);
+  uint8_t flags[kRowGroupRowCount + 64];
+  decompressor.mark_possible_matches({values, selection.get_row_count()}, keys, flags);
+  selection.retain_flags(flags);
+}
+
 }  // namespace
 
 void encode_values(std::span<const std::string_view> values, std::string& output) {
@@ -254,6 +289,16 @@ void decode_values(CompactReader& reader, uint32_t value_count, const RowSelecti
       return decode_numbers(reader, value_count, selection, values, arena);
   }
   reader.require(false, "a string stream has an unknown encoding");
+}
+
+void remove_unequal_strings(CompactReader& reader, uint32_t value_count,
+                            std::span<const std::string_view> keys, RowSelection& selection) {
+  const auto encoding = static_cast<StringEncoding>(reader.read_byte());
+  if (encoding == StringEncoding::kPrefixAndNumber) {
+    remove_unequal_numbers(reader, value_count, keys, selection);
+  } else if (encoding == StringEncoding::kSymbols) {
+    remove_unequal_symbols(reader, value_count, keys, selection);
+  }
 }
 
 }  // namespace mpp

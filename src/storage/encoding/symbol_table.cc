@@ -245,4 +245,27 @@ void SymbolDecompressor::decompress(std::span<std::string_view> values, StringAr
   }
 }
 
+void SymbolDecompressor::mark_possible_matches(std::span<const std::string_view> values,
+                                               std::span<const std::string_view> keys,
+                                               uint8_t* flags) const {
+  std::array<uint8_t, 256> can_be_first{};
+  std::array<uint8_t, 256> can_be_last{};
+  can_be_first[kEscapeCode] = 1;
+  for (const std::string_view key : keys) {
+    // The last byte may be escaped.
+    if (!key.empty()) can_be_last[static_cast<uint8_t>(key.back())] = 1;
+    for (uint32_t code = 0; code < kEscapeCode; ++code) {
+      const std::string_view symbol(reinterpret_cast<const char*>(&symbol_bytes_[code]),
+                                    symbol_lengths_[code]);
+      if (key.starts_with(symbol)) can_be_first[code] = 1;
+      if (key.ends_with(symbol)) can_be_last[code] = 1;
+    }
+  }
+  for (const std::string_view value : values) {
+    *flags++ = value.empty() ? 1
+                             : can_be_first[static_cast<uint8_t>(value.front())] &
+                                   can_be_last[static_cast<uint8_t>(value.back())];
+  }
+}
+
 }  // namespace mpp

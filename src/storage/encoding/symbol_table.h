@@ -58,6 +58,10 @@ class SymbolDecompressor {
 
   // Replaces each compressed string. One byte past its end must be readable.
   void decompress(std::span<std::string_view> values, StringArena& arena) const;
+  // Sets flags[i] to 0 if the first or the last code of compressed string i rules out all `keys`,
+  // else to 1.
+  void mark_possible_matches(std::span<const std::string_view> values,
+                             std::span<const std::string_view> keys, uint8_t* flags) const;
 
  private:
   template <typename Visitor>

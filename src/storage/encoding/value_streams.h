@@ -25,4 +25,9 @@ void decode_values(CompactReader& reader, uint32_t value_count, const RowSelecti
 void decode_values(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
                    std::string_view* values, StringArena& arena);
 
+// Removes from `selection` strings that equal none of `keys`, as far as their encoding shows that
+// without decoding them.
+void remove_unequal_strings(CompactReader& reader, uint32_t value_count,
+                            std::span<const std::string_view> keys, RowSelection& selection);
+
 }  // namespace mpp
