@@ -430,6 +430,89 @@ TEST(Aggregate, MatchesReferenceForSumsByOneIntegerKey) {
   }
 }
 
+// What makes later batches of make_sorted_runs() differ from the first ones.
+enum class RunChange : uint8_t {
+  kNone,
+  kUnorderedBatch,
+  kDistantKeys,
+  kOutlierKey,
+  kNullKey,
+  kWideValues,
+  kOverflow,
+  kCount
+};
+
+// Column 0 has ascending runs of sparse keys, column 1 `value_count` integers, and column 2 text.
+std::vector<Batch> make_sorted_runs(std::mt19937_64& random, RunChange later_change,
+                                    uint64_t value_count) {
+  const auto step = static_cast<int64_t>(400 + random() % 1000);
+  constexpr int64_t kKeyCount = 4000;
+  const int64_t min_key = std::array<int64_t, 4>{1, -30'000, INT64_MIN,
+                                                 INT64_MAX - (kKeyCount - 1) * step}[random() % 4];
+  std::vector<Batch> input(8);
+  for (size_t index = 0; index < input.size(); ++index) {
+    const RunChange change = index == 5 || index == 6 ? later_change : RunChange::kNone;
+    const int64_t first_key = change == RunChange::kDistantKeys ? int64_t{1} << 40 : min_key;
+    Row keys;
+    for (uint64_t run_count = 1 + random() % 3; run_count > 0; --run_count) {
+      std::vector<int64_t> run(500 + random() % 1000);
+      for (int64_t& key : run) key = first_key + static_cast<int64_t>(random() % kKeyCount) * step;
+      if (change != RunChange::kUnorderedBatch) std::ranges::sort(run);
+      keys.insert(keys.end(), run.begin(), run.end());
+    }
+    if (change == RunChange::kOutlierKey) keys[100] = int64_t{1} << 50;
+    if (change == RunChange::kNullKey) keys[100] = {};
+    const auto draw_integer = [&] {
+      const uint64_t limit = change == RunChange::kWideValues ? uint64_t{1} << 40 : value_count;
+      return change == RunChange::kOverflow ? INT64_MAX
+                                            : static_cast<int64_t>(random() % limit) - 2;
+    };
+    const auto draw_text = [&] { return std::array<Value, 3>{Value(), "", "text"}[random() % 3]; };
+    const auto row_count = static_cast<uint32_t>(keys.size());
+    input[index] = {{make_vector(TypeId::kInt64, keys),
+                     generate_column(TypeId::kInt64, row_count, draw_integer),
+                     generate_column(TypeId::kText, row_count, draw_text)},
+                    row_count};
+  }
+  return input;
+}
+
+TEST(Aggregate, MatchesReferenceForSortedRuns) {
+  for (uint64_t seed = 0; seed < 84 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto change = static_cast<RunChange>(seed % static_cast<uint64_t>(RunChange::kCount));
+    const bool has_sums = seed % 2 == 0;
+    const bool is_limited = seed % 3 == 0;
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kInt64, TypeId::kText},
+                               has_sums ? 1 : 1 + random() % 3, is_limited ? 150'000 : kNoLimit);
+    for (uint64_t count = has_sums ? 1 + random() % 4 : 0; count > 0; --count) {
+      random() % 3 == 0 ? fixture.add_aggregate(kCountRows, TypeId::kInt64)
+                        : fixture.add_aggregate(kSum, TypeId::kNumeric, 1);
+    }
+    const std::vector<Batch> input = make_sorted_runs(random, change, 1 + random() % 80);
+    const std::vector<Batch> output =
+        seed % 3 == 1 ? fixture.run_partial(input)
+                      : fixture.run_blocking(input, is_limited ? 1 + random() % 2 : 1);
+    fixture.expect_correct_output(input, output);
+    // Of all tables, only a RangeTable orders these groups.
+    if (!is_limited && change <= RunChange::kDistantKeys) {
+      EXPECT_TRUE(std::ranges::is_sorted(get_rows(output), KeyOrder{{TypeId::kInt64}}));
+    }
+  }
+}
+
+TEST(Aggregate, MergesSortedRunsInsteadOfSpillingThem) {
+  std::mt19937_64 random(1);
+  const std::vector<Batch> runs = make_sorted_runs(random, RunChange::kNone, 10);
+  std::vector<Batch> input;
+  while (input.size() < 80) input.insert(input.end(), runs.begin(), runs.end());
+  AggregationFixture fixture({TypeId::kInt64, TypeId::kInt64, TypeId::kText}, 1, 400'000);
+  fixture.add_aggregate(kSum, TypeId::kNumeric, 1);
+  fixture.expect_correct_output(input, fixture.run_blocking(input, 1));
+  EXPECT_EQ(fixture.get_spilled_byte_count(), 0);
+}
+
 TEST(Aggregate, KeepsStringExtremaWhileItDropsReplacedOnes) {
   AggregationFixture fixture({TypeId::kInt64, TypeId::kText}, 1, kNoLimit);
   fixture.add_aggregate(kMin, TypeId::kText, 1);

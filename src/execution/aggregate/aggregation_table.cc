@@ -58,12 +58,22 @@ Batch Aggregation::select_output_columns(const Batch& results) const {
   return output;
 }
 
-AggregationTable::AggregationTable(const Aggregation& aggregation) : aggregation_(aggregation) {
+bool Aggregation::is_sum_by_integer() const {
+  const auto is_sum = [](const AggregateDefinition& call) {
+    return call.function == AggregateFunction::kSum || call.function == AggregateFunction::kCount ||
+           call.function == AggregateFunction::kCountRows;
+  };
+  return key_types.size() == 1 && is_plain_integer(key_types[0]) && !calls.empty() &&
+         std::ranges::all_of(calls, is_sum);
+}
+
+AggregationTable::AggregationTable(const Aggregation& aggregation, bool reports_groups)
+    : aggregation_(aggregation) {
   size_t part_count = 0;
   for (const TypeId type_id : aggregation.key_types) {
     part_count += key_columns_.emplace_back(type_id, part_count).get_part_count();
   }
-  index_.emplace(part_count, !aggregation.calls.empty());
+  index_.emplace(part_count, reports_groups || !aggregation.calls.empty());
   for (const AggregateDefinition& call : aggregation.calls) {
     accumulators_.push_back(make_accumulator(call, counters_));
   }
@@ -76,8 +86,8 @@ void AggregationTable::allow_duplicates() {
   }
 }
 
-void AggregationTable::add_batch(const Batch& batch) {
-  if (batch.row_count == 0) return;
+GroupedRows AggregationTable::add_batch(const Batch& batch) {
+  if (batch.row_count == 0) return {};
   const auto get_key = [&](size_t index) -> const Vector& {
     return batch.columns[aggregation_.key_indexes[index]];
   };
@@ -91,6 +101,7 @@ void AggregationTable::add_batch(const Batch& batch) {
   }
   for (const auto& accumulator : accumulators_) accumulator->add_batch(batch, rows);
   counters_.add_batch(rows);
+  return rows;
 }
 
 uint32_t AggregationTable::get_group_count() const {

@@ -9,6 +9,10 @@
 
 namespace mpp {
 
+inline bool is_plain_integer(TypeId type_id) {
+  return type_id != TypeId::kNumeric && get_physical_type(type_id) == PhysicalType::kInt64;
+}
+
 // An aggregation in terms of the column indexes of its input. Its results are batches of the keys
 // followed by the aggregates.
 struct Aggregation {
@@ -20,6 +24,8 @@ struct Aggregation {
   [[nodiscard]] Batch aggregate_single_rows(const Batch& input) const;
   // Returns the `output_columns` of `results`.
   [[nodiscard]] Batch select_output_columns(const Batch& results) const;
+  // Returns whether it has one integer key and aggregates, all of which are sums or counts.
+  [[nodiscard]] bool is_sum_by_integer() const;
 
   std::vector<size_t> key_indexes;
   std::vector<TypeId> key_types;
@@ -30,8 +36,9 @@ struct Aggregation {
 // Groups in memory, with one lookup table. It is filled first and then read.
 class AggregationTable {
  public:
-  // `aggregation` outlives the table.
-  explicit AggregationTable(const Aggregation& aggregation);
+  // `aggregation` outlives the table. With `reports_groups`, add_batch() returns the rows' groups
+  // even if there are no aggregates.
+  explicit AggregationTable(const Aggregation& aggregation, bool reports_groups = false);
   AggregationTable(const AggregationTable&) = delete;
   AggregationTable& operator=(const AggregationTable&) = delete;
 
@@ -44,7 +51,7 @@ class AggregationTable {
   void allow_duplicates();
   void remove_duplicates() { index_->remove_duplicates(); }
   [[nodiscard]] bool is_appending() const { return index_->is_appending(); }
-  void add_batch(const Batch& batch);
+  GroupedRows add_batch(const Batch& batch);
   // Returns the most distinct values that an interned key has.
   [[nodiscard]] uint32_t get_max_interned_count() const;
   // See KeyColumn::release_key_encoder(). No batch may be added afterwards.

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "execution/aggregate/partitioned_table.h"
+#include "execution/aggregate/group_table.h"
 #include "execution/aggregate/repeat_sampler.h"
 #include "execution/pipeline/pipeline.h"
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "execution/aggregate/code_aggregate.h"
-#include "execution/aggregate/partitioned_table.h"
+#include "execution/aggregate/group_table.h"
 #include "execution/pipeline/columns.h"
 
 namespace mpp {

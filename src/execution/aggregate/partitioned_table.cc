@@ -41,24 +41,7 @@ constexpr uint64_t kLaterMarginDivisor = 1;
 constexpr size_t kMaxUnpartitionedDenseBytes = 4 << 20;
 constexpr size_t kMaxDensePartitionBytes = 5 << 20;
 
-// A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
-constexpr uint32_t kMinEmptiedGroupCount = 256;
-constexpr size_t kMinEmptiedByteCount = 16 << 20;
-
 bool is_string(TypeId type_id) { return get_physical_type(type_id) == PhysicalType::kString; }
-
-bool is_plain_integer(TypeId type_id) {
-  return type_id != TypeId::kNumeric && get_physical_type(type_id) == PhysicalType::kInt64;
-}
-
-bool is_sum_by_integer(const Aggregation& aggregation) {
-  const auto is_sum = [](const AggregateDefinition& call) {
-    return call.function == AggregateFunction::kSum || call.function == AggregateFunction::kCount ||
-           call.function == AggregateFunction::kCountRows;
-  };
-  return aggregation.key_types.size() == 1 && is_plain_integer(aggregation.key_types[0]) &&
-         !aggregation.calls.empty() && std::ranges::all_of(aggregation.calls, is_sum);
-}
 
 // Returns whether the rows of `batch` visit few cache lines of a table, because their keys repeat
 // or are close to each other.
@@ -106,8 +89,8 @@ std::optional<uint32_t> choose_key_shift(const Vector& key) {
 PartitionedTable::PartitionedTable(const Aggregation& aggregation)
     : aggregation_(aggregation),
       single_table_(std::in_place, aggregation),
-      next_dense_check_group_count_(is_sum_by_integer(aggregation) ? kMinDenseGroupCount
-                                                                   : UINT32_MAX) {
+      next_dense_check_group_count_(aggregation.is_sum_by_integer() ? kMinDenseGroupCount
+                                                                    : UINT32_MAX) {
   single_table_->allow_duplicates();
 }
 
@@ -349,7 +332,10 @@ void PartitionedTable::add_batch(const Batch& batch) {
     if (dense_key_range || needs_partitions(batch)) create_partitions(dense_key_range);
   }
   input_row_count_ += batch.row_count;
-  if (single_table_) return single_table_->add_batch(batch);
+  if (single_table_) {
+    single_table_->add_batch(batch);
+    return;
+  }
 
   Batch results = aggregation_.aggregate_single_rows(batch);
   for (size_t index = 0; index < aggregation_.key_types.size(); ++index) {
@@ -403,13 +389,6 @@ bool PartitionedTable::read_results(Batch& results, uint32_t max_row_count) {
     return true;
   }
   return false;
-}
-
-bool BudgetedTable::add_batch(const Batch& batch) {
-  table.add_batch(batch);
-  const size_t byte_count = table.get_byte_count();
-  const uint32_t min_group_count = byte_count < kMinEmptiedByteCount ? kMinEmptiedGroupCount : 2;
-  return reservation.resize(byte_count) || table.get_group_count() < min_group_count;
 }
 
 }  // namespace mpp

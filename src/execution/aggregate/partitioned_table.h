@@ -11,7 +11,7 @@
 
 namespace mpp {
 
-// The groups of one thread, in memory. It is filled first and then read.
+// Groups in lookup tables, for rows in any order. It is filled first and then read.
 //
 // It starts as one AggregationTable. If that outgrows the CPU cache and rows visit it at random,
 // rows are buffered by partition instead, and each partition is aggregated while it is cached.
@@ -37,7 +37,6 @@ class PartitionedTable {
   [[nodiscard]] uint64_t get_max_group_count() const {
     return partitions_ ? input_row_count_ : get_group_count();
   }
-  [[nodiscard]] uint64_t get_input_row_count() const { return input_row_count_; }
   [[nodiscard]] size_t get_byte_count() const;
   [[nodiscard]] size_t get_buffered_byte_count() const {
     return partitions_ ? partitions_->rows.get_byte_count() : 0;
@@ -107,17 +106,6 @@ class PartitionedTable {
   uint64_t checked_row_count_ = 0;
   uint32_t checked_group_count_ = 0;
   uint32_t next_dense_check_group_count_;
-};
-
-struct BudgetedTable {
-  BudgetedTable(const Aggregation& aggregation, MemoryBudget& budget)
-      : table(aggregation), reservation(budget) {}
-
-  // Returns false if the table should be emptied to stay within the budget.
-  bool add_batch(const Batch& batch);
-
-  PartitionedTable table;
-  MemoryReservation reservation;
 };
 
 }  // namespace mpp

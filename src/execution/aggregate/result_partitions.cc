@@ -12,7 +12,7 @@ constexpr uint32_t kSplitRowCount = kBatchRowCount * PartitionSet::kPartitionCou
 constexpr size_t kMaxSplitByteCount = 1 << 20;
 
 // Joins the results of a table's own partitions, which would otherwise be split into tiny batches.
-bool read_joined_results(PartitionedTable& table, Batch& results) {
+bool read_joined_results(GroupTable& table, Batch& results) {
   BatchBuffer buffer;
   while (buffer.get_row_count() < kSplitRowCount && buffer.get_byte_count() < kMaxSplitByteCount &&
          table.read_results(results, kSplitRowCount)) {
@@ -56,7 +56,7 @@ PartitionSet::PartitionSet(const OperatorContext& context, uint32_t level)
   }
 }
 
-void PartitionSet::add_results(PartitionedTable& table, bool may_retain) {
+void PartitionSet::add_results(GroupTable& table, bool may_retain) {
   const uint32_t shift = (level_ - 1) * kBitsPerLevel;
   Batch results;
   while (read_joined_results(table, results)) {

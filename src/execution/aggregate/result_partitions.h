@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/mutex.h"
-#include "execution/aggregate/partitioned_table.h"
+#include "execution/aggregate/group_table.h"
 #include "execution/spill_file.h"
 
 namespace mpp {
@@ -46,7 +46,7 @@ class PartitionSet {
   PartitionSet(const OperatorContext& context, uint32_t level);
 
   // Reads all results of `table`. Thread-safe.
-  void add_results(PartitionedTable& table, bool may_retain);
+  void add_results(GroupTable& table, bool may_retain);
   std::vector<std::unique_ptr<ResultPartition>> release_partitions() {
     return std::move(partitions_);
   }
