@@ -14,10 +14,9 @@ constexpr double kMinFactRowsPerDimensionRow = 4;
 // A dimension whose filters keep a smaller fraction of its rows is joined first, because its keys
 // then filter the scan of the fact table.
 constexpr double kMinDimensionSelectivity = 0.5;
-// The exception to that rule: the dimension has at least this many rows, and joining it first would
-// need a broadcast or a repartition. The executor then sends only its keys to the scan, and caches
-// them.
-constexpr double kMinRemoteFilterRowCount = 10'000;
+// The exception to that rule: at least this many of its rows remain. Its keys then still filter the
+// scan, through the aggregation or an exchange, and the join looks up groups instead of rows.
+constexpr double kMinDeferredRowCount = 10'000;
 constexpr double kMinGroupsPerDimensionRow = 0.25;
 
 struct InnerScan {
@@ -121,9 +120,8 @@ class EagerAggregation {
   bool is_deferral_profitable(PlanNode& dimension, std::span<const ColumnId> dimension_keys) {
     const double row_count = estimator_.describe_scan(*get_operator<ScanOperator>(dimension));
     const TableInfo& table = get_table(dimension);
-    const bool needs_exchange = table.placement == Placement::kHash && input_.node_count > 1;
     return (row_count >= kMinDimensionSelectivity * table.row_count ||
-            (needs_exchange && row_count >= kMinRemoteFilterRowCount)) &&
+            (table.placement == Placement::kHash && row_count >= kMinDeferredRowCount)) &&
            estimator_.estimate_group_count(dimension_keys, row_count) >=
                kMinGroupsPerDimensionRow * row_count;
   }
