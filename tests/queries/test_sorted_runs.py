@@ -2,7 +2,13 @@
 
 import random
 
-CONDITIONS = ["true", "day < 5", "amount > 20", "account IS NOT NULL", "day % 2 = 0 AND account > 0"]
+CONDITIONS = [
+    "true",
+    "day < 5",
+    "amount > 20",
+    "account IS NOT NULL",
+    "day % 2 = 0 AND account > 0",
+]
 SUMS = ["sum(amount)", "count(*)", "sum(day)", "count(channel)", "sum(amount * 1e15)"]
 SMALL_KEYS = ["channel", "day % 3", "amount > 50", "id % 40", "channel, id % 100"]
 

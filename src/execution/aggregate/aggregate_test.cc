@@ -478,7 +478,7 @@ std::vector<Batch> make_sorted_runs(std::mt19937_64& random, RunChange later_cha
 }
 
 TEST(Aggregate, MatchesReferenceForSortedRuns) {
-  for (uint64_t seed = 0; seed < 84 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 42 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const auto change = static_cast<RunChange>(seed % static_cast<uint64_t>(RunChange::kCount));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <utility>
 
 #include "common/integer_range.h"
@@ -13,25 +14,25 @@
 namespace mpp {
 namespace {
 
-// A window doubles or halves to keep its used cache lines near kTargetWindowBytes.
+// A window doubles or halves to keep its rows and groups near kTargetWindowBytes.
 constexpr uint32_t kMinWindowSize = 1 << 12;
-constexpr uint32_t kMaxWindowSize = 1 << 18;
-constexpr size_t kMaxWindowWordCount = 1 << 19;
+constexpr uint32_t kMaxWindowSize = 1 << 20;
 constexpr size_t kTargetWindowBytes = 256 << 10;
 
 // Below these means, the fixed cost of a slice or a window exceeds what its rows save.
-constexpr uint64_t kMinRowsPerSlice = 2;
-constexpr uint64_t kMinRowsPerWindow = 16;
+constexpr uint64_t kMinRowsPerSlice = 4;
+constexpr uint64_t kMinRowsPerWindow = 64;
 // A batch with shorter runs is sorted, which only a fraction of the rows may need.
 constexpr uint32_t kMinRowsPerRun = 32;
 constexpr uint64_t kMinRowsPerUnorderedRow = 4;
 // These limits apply as if the table had this many further rows.
 constexpr uint64_t kFreeRowCount = 1 << 18;
 
+constexpr size_t kMinRowsPerCombinedRow = 2;
 constexpr uint32_t kMergedChunkRowCount = 4 * kBatchRowCount;
 // The next rows of a run are prefetched this many slices ahead.
 constexpr size_t kPrefetchedSliceDistance = 2;
-constexpr uint32_t kPrefetchedRowCount = 128;
+constexpr uint32_t kMaxPrefetchedRowCount = 256;
 
 // Returns the last row, and each row for which `is_boundary(its key, the next key)` holds.
 template <typename Predicate>
@@ -90,22 +91,45 @@ void visit_set_bits(std::span<const uint64_t> words, Visitor visit) {
   }
 }
 
-// Returns the ascending indexes of the set bits, and clears them.
-UninitializedVector<uint32_t> take_set_bits(uint64_t* words, uint32_t word_count) {
-  std::vector<uint32_t> word_indexes;
-  collect_set_rows(make_mask(word_count, [=](size_t index) { return words[index] != 0; }).get(),
-                   word_count, word_indexes);
-  UninitializedVector<uint64_t> used_words(word_indexes.size());
-  std::ranges::transform(word_indexes, used_words.begin(),
-                         [=](uint32_t index) { return std::exchange(words[index], 0); });
-  UninitializedVector<uint32_t> bit_indexes(count_set_bits(used_words.data(), used_words.size()));
-  uint32_t* output = bit_indexes.data();
-  visit_set_bits(used_words, [&](size_t first, std::span<const uint16_t> offsets) {
-    const uint32_t* indexes = &word_indexes[first];
-#pragma GCC novector
-    for (const uint32_t offset : offsets) *output++ = indexes[offset / 64] * 64 + offset % 64;
-  });
-  return bit_indexes;
+// Copies the `words` at `indexes` to `output`, and sets `first_ranks` at those indexes to the
+// number of set bits in the earlier ones. Returns the number of all set bits.
+MPP_VECTORIZED uint32_t gather_and_rank_words(const uint64_t* words,
+                                              std::span<const uint32_t> indexes, uint64_t* output,
+                                              uint32_t* first_ranks) {
+  uint32_t bit_count = 0;
+  for (const uint32_t index : indexes) {
+    first_ranks[index] = bit_count;
+    bit_count += std::popcount(*output++ = words[index]);
+  }
+  return bit_count;
+}
+
+// Adds up consecutive rows with equal keys, if that removes enough of them.
+void combine_adjacent_rows(Batch& flat_results) {
+  const std::span<const int64_t> keys = get_keys(flat_results);
+  const std::vector<uint32_t> last_rows = find_last_rows(keys, std::not_equal_to());
+  if (last_rows.size() * kMinRowsPerCombinedRow > keys.size()) return;
+  const auto prefix_sums = allocate_array<int64_t>(keys.size());
+  for (Vector& column : std::span(flat_results.columns).subspan(1)) {
+    const Vector addends = flatten_vector(column);
+    const int64_t* values = addends.get_values<int64_t>();
+    std::partial_sum(values, values + keys.size(), prefix_sums.get());
+    column = make_flat_vector(TypeId::kInt64, last_rows.size());
+    std::ranges::transform(last_rows, column.get_values<int64_t>(),
+                           [sums = prefix_sums.get(), previous = int64_t{0}](uint32_t row) mutable {
+                             return sums[row] - std::exchange(previous, sums[row]);
+                           });
+  }
+  flat_results.columns[0] = select_rows(flat_results.columns[0], last_rows);
+  flat_results.row_count = last_rows.size();
+}
+
+template <typename T>
+[[gnu::always_inline]] inline void prefetch_elements(const T* array, size_t begin, size_t end) {
+  if (array == nullptr) return;
+  end = std::min(end, begin + kMaxPrefetchedRowCount);
+  for (; begin < end; begin += kCacheLineBytes / sizeof(T)) __builtin_prefetch(array + begin);
+  __builtin_prefetch(array + end - 1);
 }
 
 // Adds `count` uninitialized elements, and returns the first.
@@ -131,19 +155,12 @@ struct RangeTable::Chunk {
   std::shared_ptr<uint8_t[]> codes;
   absl::InlinedVector<Addends, 2> sums;
 
-  [[gnu::always_inline]] void prefetch_rows(uint32_t begin_row, uint32_t end_row) const {
-    prefetch_elements(key_offsets.get(), begin_row, end_row);
+  [[gnu::always_inline]] void prefetch_values(uint32_t begin_row, uint32_t end_row) const {
     prefetch_elements(codes.get(), begin_row, end_row);
     for (const Addends& addends : sums) {
       prefetch_elements(addends.narrow.get(), begin_row, end_row);
       prefetch_elements(addends.wide.get(), begin_row, end_row);
     }
-  }
-
-  template <typename T>
-  [[gnu::always_inline]] static void prefetch_elements(const T* array, size_t begin, size_t end) {
-    if (array == nullptr) return;
-    for (; begin < end; begin += kCacheLineBytes / sizeof(T)) __builtin_prefetch(array + begin);
   }
 };
 
@@ -161,18 +178,13 @@ RangeTable::RangeTable(size_t sum_count)
 
 RangeTable::~RangeTable() = default;
 
-size_t RangeTable::get_words_per_slot() const {
+size_t RangeTable::get_words_per_group() const {
   return code_count_ > 0 ? std::bit_ceil(get_word_count(code_count_)) : sum_count_;
-}
-
-uint32_t RangeTable::get_max_window_size() const {
-  return std::min<size_t>(kMaxWindowSize,
-                          kMaxWindowWordCount / std::bit_ceil(get_words_per_slot()));
 }
 
 bool RangeTable::is_affordable(const Work& work) const {
   const uint64_t window_count =
-      std::min(work.slice_count, get_span(work.key_range) / get_max_window_size());
+      std::min(work.slice_count, get_span(work.key_range) / kMaxWindowSize);
   return std::max({work.slice_count * kMinRowsPerSlice, window_count * kMinRowsPerWindow,
                    work.unordered_row_count * kMinRowsPerUnorderedRow}) <=
          work.row_count + kFreeRowCount;
@@ -183,10 +195,9 @@ bool RangeTable::try_add_batch(const Batch& results, const uint32_t* codes, uint
   code_count_ = code_count;
   Batch rows = results;
   rows.columns[0] = flatten_vector(rows.columns[0]);
+  if (codes == nullptr) combine_adjacent_rows(rows);
   std::vector<uint32_t> last_rows = find_last_rows(get_keys(rows), std::greater());
-  const auto count_slices = [shift = std::countr_zero(get_max_window_size())](IntegerRange range) {
-    return (get_span(range) >> shift) + 1;
-  };
+  const auto count_slices = [](IntegerRange range) { return get_span(range) / kMaxWindowSize + 1; };
   IntegerRange bounds = kEmptyRange;
   uint64_t slice_count = 0;
   visit_run_bounds(get_keys(rows), last_rows, [&](IntegerRange run_bounds) {
@@ -259,132 +270,161 @@ uint64_t RangeTable::merge_runs() {
                                   get_keys(groups.results).front(), {&last_row, 1}, runs);
   }
   runs_ = std::move(runs);
-  slot_words_ = PooledVector<uint64_t>();
   work_ = work;
   return work.row_count;
 }
 
-void RangeTable::start_reading() {
-  std::ranges::sort(runs_, std::greater(), &Run::next_key);
-  window_size_ = std::min(window_size_, get_max_window_size());
-}
-
-MPP_VECTORIZED void RangeTable::add_slice(Run& run, int64_t first_key) {
-  const Chunk& chunk = *run.chunk;
-  const uint32_t* offsets = chunk.key_offsets.get();
+MPP_VECTORIZED uint32_t RangeTable::mark_keys(const Run& run, int64_t first_key) {
+  const uint32_t* offsets = run.chunk->key_offsets.get();
   // Modulo 2^64.
-  const uint64_t base_slot = get_span({first_key, chunk.min_key});
-  const size_t stride = get_words_per_slot();
+  const uint64_t base_bit = get_span({first_key, run.chunk->min_key});
   const size_t window_size = window_size_;
-  const size_t begin_row = run.begin_row;
-  const size_t run_end_row = run.end_row;
-  uint64_t* used_slots = used_slots_.data();
-  size_t end_row = begin_row;
-  // The first pass also marks the slots, and finds the end of the slice, which is not empty.
-  const auto update_slots = [&](auto update) __attribute__((always_inline)) {
-    size_t row = begin_row;
-    if (end_row != begin_row) {
-      for (const size_t end = end_row; row < end; ++row) update(base_slot + offsets[row], row);
-      return;
-    }
-    for (; row < run_end_row; ++row) {
-      const uint64_t slot = base_slot + offsets[row];
-      if (slot >= window_size) break;
-      used_slots[slot / 64] |= uint64_t{1} << slot % 64;
-      update(slot, row);
-    }
-    end_row = row;
-  };
-  uint64_t* words = slot_words_.data();
-  if (const uint8_t* codes = chunk.codes.get()) {
-    update_slots([=](size_t slot, size_t row) {
-      words[slot * stride + codes[row] / 64] |= uint64_t{1} << codes[row] % 64;
-    });
-  } else if (chunk.sums.empty()) {
-    update_slots([](size_t /*slot*/, size_t /*row*/) {});
+  const size_t end_row = run.end_row;
+  uint64_t* words = key_bitmap_.data();
+  size_t row = run.begin_row;
+  for (; row < end_row; ++row) {
+    const uint64_t bit = base_bit + offsets[row];
+    if (bit >= window_size) break;
+    words[bit / 64] |= uint64_t{1} << bit % 64;
   }
-  for (const Chunk::Addends& addends : chunk.sums) {
-    const auto make_adder = [=](auto values) {
-      return [=](size_t slot, size_t row) { words[slot * stride] += values[row]; };
-    };
-    if (addends.narrow) {
-      update_slots(make_adder(addends.narrow.get()));
-    } else if (addends.wide) {
-      update_slots(make_adder(addends.wide.get()));
-    } else {
-      update_slots(make_adder(RepeatedValue<int64_t>{addends.constant}));
-    }
-    ++words;
-  }
-  run.begin_row = end_row;
-  if (end_row < run_end_row) run.next_key = chunk.min_key + offsets[end_row];
+  return row;
 }
 
-void RangeTable::merge_next_window() {
-  int64_t first_key = runs_.empty() ? INT64_MAX : runs_.back().next_key;
-  for (const Run& run : active_runs_) first_key = std::min(first_key, run.next_key);
+uint32_t RangeTable::rank_keys(std::span<const uint32_t> word_indexes, int64_t first_key) {
+  UninitializedVector<uint64_t> used_words(word_indexes.size());
+  const uint32_t key_count = gather_and_rank_words(key_bitmap_.data(), word_indexes,
+                                                   used_words.data(), first_ranks_.data());
+  int64_t* keys = extend_vector(output_columns_[0], key_count);
+  visit_set_bits(used_words, [&](size_t first, std::span<const uint16_t> offsets) {
+    const uint32_t* indexes = &word_indexes[first];
+    int64_t* output = std::exchange(keys, keys + offsets.size());
+    const int64_t base = first_key;
+#pragma GCC novector
+    for (const uint32_t offset : offsets)
+      *output++ = base + (indexes[offset / 64] * 64 + offset % 64);
+  });
+  return key_count;
+}
+
+MPP_VECTORIZED void RangeTable::add_slice(const Slice& slice, int64_t first_key,
+                                          size_t first_group) {
+  const Chunk& chunk = *slice.chunk;
+  const auto update_groups = [&](auto update) __attribute__((always_inline)) {
+    const uint32_t* offsets = chunk.key_offsets.get();
+    const uint64_t base_bit = get_span({first_key, chunk.min_key});
+    const uint64_t* words = key_bitmap_.data();
+    const uint32_t* first_ranks = first_ranks_.data();
+    for (size_t row = slice.begin_row, end_row = slice.end_row; row < end_row; ++row) {
+      const uint64_t bit = base_bit + offsets[row];
+      update(
+          first_ranks[bit / 64] + std::popcount(words[bit / 64] & ((uint64_t{1} << bit % 64) - 1)),
+          row);
+    }
+  };
+  if (const uint8_t* codes = chunk.codes.get()) {
+    update_groups(
+        [=, masks = code_masks_.data(), stride = get_words_per_group()](size_t rank, size_t row) {
+          masks[rank * stride + codes[row] / 64] |= uint64_t{1} << codes[row] % 64;
+        });
+  }
+  for (size_t index = 0; index < sum_count_; ++index) {
+    const auto make_adder = [sums = &output_columns_[1 + index][first_group]](auto values) {
+      return [=](size_t rank, size_t row) { sums[rank] += values[row]; };
+    };
+    const Chunk::Addends& addends = chunk.sums[index];
+    if (addends.narrow) {
+      update_groups(make_adder(addends.narrow.get()));
+    } else if (addends.wide) {
+      update_groups(make_adder(addends.wide.get()));
+    } else {
+      update_groups(make_adder(RepeatedValue<int64_t>{addends.constant}));
+    }
+  }
+}
+
+std::vector<RangeTable::Slice> RangeTable::take_slices(int64_t first_key) {
   const auto reaches_window = [&](const Run& run) {
     return get_span({first_key, run.next_key}) < window_size_;
   };
   for (; !runs_.empty() && reaches_window(runs_.back()); runs_.pop_back()) {
     active_runs_.push_back(std::move(runs_.back()));
   }
-  used_slots_.resize(std::max<size_t>(used_slots_.size(), window_size_ / 64));
-  slot_words_.resize(std::max(slot_words_.size(), window_size_ * get_words_per_slot()));
+  std::vector<Slice> slices;
+  slices.reserve(active_runs_.size());
+  uint32_t last_row_count = 0;
   for (size_t index = 0; index < active_runs_.size(); ++index) {
-    const Run& later = active_runs_[(index + kPrefetchedSliceDistance) % active_runs_.size()];
-    later.chunk->prefetch_rows(later.begin_row,
-                               std::min(later.end_row, later.begin_row + kPrefetchedRowCount));
-    if (reaches_window(active_runs_[index])) add_slice(active_runs_[index], first_key);
+    if (index + kPrefetchedSliceDistance < active_runs_.size()) {
+      const Run& later = active_runs_[index + kPrefetchedSliceDistance];
+      prefetch_elements(later.chunk->key_offsets.get(), later.begin_row,
+                        std::min(later.end_row, later.begin_row + last_row_count + kMinRowsPerRun));
+    }
+    Run& run = active_runs_[index];
+    if (!reaches_window(run)) continue;
+    const uint32_t end_row = mark_keys(run, first_key);
+    slices.push_back({run.chunk.get(), run.begin_row, end_row});
+    last_row_count = end_row - std::exchange(run.begin_row, end_row);
+    if (end_row < run.end_row) run.next_key = run.chunk->min_key + run.chunk->key_offsets[end_row];
   }
-  std::erase_if(active_runs_, [](const Run& run) { return run.begin_row == run.end_row; });
-  empty_window(first_key);
+  return slices;
 }
 
-void RangeTable::empty_window(int64_t first_key) {
-  const UninitializedVector<uint32_t> slots = take_set_bits(used_slots_.data(), window_size_ / 64);
-  const size_t stride = get_words_per_slot();
-  const auto take_words = [&](size_t word_index, auto* output, size_t output_stride) {
-    uint64_t* words = slot_words_.data() + word_index;
-    for (const uint32_t slot : slots) {
-      *output = std::exchange(words[slot * stride], 0);
-      output += output_stride;
-    }
-  };
-  if (code_count_ == 0) {
-    int64_t* keys = extend_vector(output_columns_[0], slots.size());
-    for_each_row(slots.size(),
-                 [=, input = slots.data()](size_t row) { keys[row] = first_key + input[row]; });
-    for (size_t index = 0; index < sum_count_; ++index) {
-      take_words(index, extend_vector(output_columns_[1 + index], slots.size()), 1);
-    }
-  } else {
-    UninitializedVector<uint64_t> masks((slots.size() + 1) * stride);
-    for (size_t index = 0; index < stride; ++index) take_words(index, &masks[index], stride);
-    masks.resize(slots.size() * stride);
-    const uint32_t shift = std::countr_zero(stride * 64);
-    visit_set_bits(masks, [&](size_t first, std::span<const uint16_t> offsets) {
-      uint32_t* codes = extend_vector(output_codes_, offsets.size());
-      for_each_row(offsets.size(),
-                   [=](size_t row) { codes[row] = offsets[row] & ((1U << shift) - 1); });
-      int64_t* keys = extend_vector(output_columns_[0], offsets.size());
-      const uint32_t* first_slot = &slots[first / stride];
+void RangeTable::expand_code_masks(size_t first_group) {
+  UninitializedVector<int64_t>& output_keys = output_columns_[0];
+  const auto keys =
+      convert_array<int64_t>(&output_keys[first_group], output_keys.size() - first_group);
+  output_keys.resize(first_group);
+  const size_t stride = get_words_per_group();
+  const uint32_t shift = std::countr_zero(stride * 64);
+  visit_set_bits(code_masks_, [&](size_t first, std::span<const uint16_t> offsets) {
+    uint32_t* codes = extend_vector(output_codes_, offsets.size());
+    for_each_row(offsets.size(),
+                 [=](size_t row) { codes[row] = offsets[row] & ((1U << shift) - 1); });
+    int64_t* output = extend_vector(output_keys, offsets.size());
+    const int64_t* input = keys.get() + first / stride;
 #pragma GCC novector
 #pragma GCC unroll 4
-      for (const uint32_t offset : offsets) *keys++ = first_key + first_slot[offset >> shift];
-    });
-  }
+    for (const uint32_t offset : offsets) *output++ = input[offset >> shift];
+  });
+}
 
-  const size_t used_byte_count =
-      std::min(slots.size() * kCacheLineBytes, window_size_ * stride * sizeof(uint64_t)) +
-      slots.size() * (1 + stride) * sizeof(uint64_t);
-  if (used_byte_count > 2 * kTargetWindowBytes) window_size_ /= 2;
-  if (used_byte_count < kTargetWindowBytes / 2) window_size_ *= 2;
-  window_size_ = std::clamp(window_size_, kMinWindowSize, get_max_window_size());
+void RangeTable::merge_next_window() {
+  int64_t first_key = runs_.empty() ? INT64_MAX : runs_.back().next_key;
+  for (const Run& run : active_runs_) first_key = std::min(first_key, run.next_key);
+  const uint32_t word_count = window_size_ / 64;
+  key_bitmap_.resize(word_count);
+  first_ranks_.resize(word_count);
+  const std::vector<Slice> slices = take_slices(first_key);
+
+  uint64_t* words = key_bitmap_.data();
+  collect_set_rows(make_mask(word_count, [=](size_t index) { return words[index] != 0; }).get(),
+                   word_count, used_word_indexes_);
+  const size_t first_group = output_columns_[0].size();
+  const uint32_t key_count = rank_keys(used_word_indexes_, first_key);
+  for (auto& sums : std::span(output_columns_).subspan(1)) {
+    std::fill_n(extend_vector(sums, key_count), key_count, 0);
+  }
+  code_masks_.resize(code_count_ > 0 ? key_count * get_words_per_group() : 0);
+  std::ranges::fill(code_masks_, 0);
+  size_t row_count = 0;
+  for (size_t index = 0; index < slices.size(); ++index) {
+    const Slice& later = slices[std::min(index + kPrefetchedSliceDistance, slices.size() - 1)];
+    later.chunk->prefetch_values(later.begin_row, later.end_row);
+    add_slice(slices[index], first_key, first_group);
+    row_count += slices[index].end_row - slices[index].begin_row;
+  }
+  if (code_count_ > 0) expand_code_masks(first_group);
+  for (const uint32_t index : used_word_indexes_) words[index] = 0;
+  std::erase_if(active_runs_, [](const Run& run) { return run.begin_row == run.end_row; });
+
+  const size_t byte_count =
+      row_count * sizeof(uint32_t) + key_count * (2 + get_words_per_group()) * sizeof(uint64_t);
+  if (byte_count > 2 * kTargetWindowBytes) window_size_ /= 2;
+  if (byte_count < kTargetWindowBytes * 3 / 4) window_size_ *= 2;
+  window_size_ = std::clamp(window_size_, kMinWindowSize, kMaxWindowSize);
 }
 
 bool RangeTable::take_results(CodedResults& output, uint32_t max_row_count) {
-  if (!std::exchange(is_reading_, true)) start_reading();
+  if (!std::exchange(is_reading_, true)) std::ranges::sort(runs_, std::greater(), &Run::next_key);
   UninitializedVector<int64_t>& keys = output_columns_[0];
   if (keys.size() - output_offset_ < max_row_count / 4 + 1) {
     const auto erase_taken = [count = static_cast<ptrdiff_t>(output_offset_)](auto& values) {

@@ -16,9 +16,10 @@ struct CodedResults {
 
 // Groups rows that arrive in runs of ascending keys, without a lookup table for all keys.
 //
-// Rows are buffered in their order. They are merged one window of keys at a time: every run adds
-// its rows in that window to arrays that the key indexes directly, and whose used cache lines fit
-// the L2 cache. The distinct codes of a key are a bit mask. Results leave in key order.
+// Rows are buffered in their order, and merged one window of keys at a time, within the L2 cache.
+// A first pass over each run's rows in the window marks their keys in a bitmap. The second uses a
+// key's rank in that bitmap as its group number. The distinct codes of a key are a bit mask.
+// Results leave in key order.
 class RangeTable {
  public:
   static constexpr uint32_t kMaxCodeCount = 256;
@@ -42,7 +43,7 @@ class RangeTable {
   bool take_results(CodedResults& output, uint32_t max_row_count);
 
   [[nodiscard]] uint64_t get_buffered_row_count() const { return work_.row_count; }
-  // Excludes the arrays of a window, at most 4 MB, which exist only during a merge.
+  // Excludes the arrays of a window, which are about as large as a few batches.
   [[nodiscard]] size_t get_byte_count() const { return work_.byte_count; }
 
  private:
@@ -56,6 +57,13 @@ class RangeTable {
     std::shared_ptr<const Chunk> chunk;
   };
 
+  // The rows of one run in one window.
+  struct Slice {
+    const Chunk* chunk;
+    uint32_t begin_row;
+    uint32_t end_row;
+  };
+
   // The cost of the buffered rows.
   struct Work {
     uint64_t row_count = 0;
@@ -66,18 +74,24 @@ class RangeTable {
     size_t byte_count = 0;
   };
 
-  [[nodiscard]] size_t get_words_per_slot() const;
-  [[nodiscard]] uint32_t get_max_window_size() const;
+  [[nodiscard]] size_t get_words_per_group() const;
   [[nodiscard]] bool is_affordable(const Work& work) const;
   // Appends one run per element of `last_rows` to `runs`, and returns their size.
   static size_t store_runs(const Batch& results, const uint32_t* codes, int64_t min_key,
                            std::span<const uint32_t> last_rows, std::vector<Run>& runs);
-  void start_reading();
-  // Adds the rows of `run` in the window from `first_key` to the arrays, and removes them.
-  void add_slice(Run& run, int64_t first_key);
+
+  // The steps of merge_next_window(), for the window from `first_key`. Its groups start at row
+  // `first_group` of `output_columns_`.
+  // Sets the bits of the run's keys in the window, and returns the end of their rows.
+  uint32_t mark_keys(const Run& run, int64_t first_key);
+  // Marks the keys of all runs, and removes their rows from the runs.
+  std::vector<Slice> take_slices(int64_t first_key);
+  // Sets `first_ranks_`, appends the marked keys to the output, and returns their count.
+  uint32_t rank_keys(std::span<const uint32_t> word_indexes, int64_t first_key);
+  void add_slice(const Slice& slice, int64_t first_key, size_t first_group);
+  // Replaces each output key by one row per code.
+  void expand_code_masks(size_t first_group);
   void merge_next_window();
-  // Moves the groups from the arrays to `output_columns_` and `output_codes_`.
-  void empty_window(int64_t first_key);
 
   const size_t sum_count_;
   uint32_t code_count_ = 0;
@@ -88,12 +102,15 @@ class RangeTable {
   std::vector<Run> active_runs_;
   bool is_reading_ = false;
 
-  // The number of keys, and so of slots, in a window.
+  // The number of possible keys in a window.
   uint32_t window_size_;
-  // One bit per slot. This and `slot_words_` are all 0 between windows.
-  PooledVector<uint64_t> used_slots_;
-  // By slot: the sums, or one bit per code.
-  PooledVector<uint64_t> slot_words_;
+  // One bit per possible key; all 0 between windows.
+  PooledVector<uint64_t> key_bitmap_;
+  std::vector<uint32_t> used_word_indexes_;
+  // By used word of `key_bitmap_`: the number of keys in the earlier words.
+  UninitializedVector<uint32_t> first_ranks_;
+  // By rank: one bit per code.
+  UninitializedVector<uint64_t> code_masks_;
 
   // Merged groups. Those before `output_offset_` have been taken.
   std::vector<UninitializedVector<int64_t>> output_columns_;
