@@ -71,6 +71,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Range joins](range-joins.md)
 - [Grouping by integer codes](aggregation.md)
 - [Aggregations that outgrow the cache](partitioned-aggregation.md)
+- [Range aggregation over sorted runs](range-aggregation.md)
 - [string_agg and array_agg on the data nodes](list-aggregates.md)
 - [Text, uuid and sparse keys](wide-keys.md)
 - [Sort and window](sort-and-window.md)

@@ -25,7 +25,8 @@ def test_groupings_equal_postgresql(oracle, subtests):
     """Day 8 is inserted later, and has a NULL key."""
     rows = """
         SELECT id, id / 15000 AS day, nullif(id, 120500) * 7919 % 20011 * 97 - 5000 AS account,
-               (id % 9973 / 100.0)::numeric(8, 2) AS amount, 'channel ' || nullif(id % 4, 0) AS channel
+               (id % 9973 / 100.0)::numeric(8, 2) AS amount,
+               'channel ' || nullif(id % 4, 0) AS channel
         FROM generate_series({}, {}) id
     """
     oracle.execute(
