@@ -53,4 +53,23 @@ These follow from any constant number of flushes.
   and now takes four, until the periodic synchronization has told the others of a later transaction id.
 - After a forced promotion, an arbitrary half of the nodes may lack the last position. Each of two zones has it.
 
+## Why they are off by default
+
+They were on at first. The requirement was that no promise of 0.2.1 about old disks weakens, so each cost was compared with its manual.
+
+| Cost | Promised by 0.2.1 |
+|---|---|
+| The coordinator and four witnesses are rolled back together | Yes: half of the nodes have flushed the position before the acknowledgement, and each of them objects |
+| A start needs two witnesses | Yes, as availability: a majority that accepts the disk suffices. No commit is lost |
+| An arbitrary half misses an old disk after a forced promotion | No: `--force` is only for a disk that is not an old copy |
+
+The first was reproduced on 9 nodes. The disks of the coordinator and four nodes were copied, one transaction committed, and all
+servers were killed before the next synchronization. With those copies and all nodes up, the coordinator served the table without
+that commit. Without witnesses it refused. The first attempts found no loss, because the synchronization informs all nodes every
+0.5 s; the test has to pause it. So the cluster must fail, or lose its other nodes, within that time after the copies.
+
+No constant number of flushes closes that window: the nodes that have flushed can be the ones that are rolled back.
+`mpp.enable_witnesses` is therefore off, and the default misses the target of at most twice the flushes of 8 nodes on 64.
+The columns "Now" above are with the setting on.
+
 Not tried: letting the dispatcher send only the highest pending position, and removing round trips from a hot row's lock.

@@ -74,7 +74,7 @@ def test_random_failovers_violate_no_guarantee(start_cluster):
 
 
 def test_lost_witnesses_violate_no_guarantee(start_cluster):
-    cluster = start_cluster(9, SETTINGS, has_mirrors=True)
+    cluster = start_cluster(9, SETTINGS | {"mpp.enable_witnesses": "on"}, has_mirrors=True)
     witnesses = cluster.data_nodes[:5]
     generator = random.Random(SEED)
     with record_in_background(cluster, DURATION / 2, SEED) as path:

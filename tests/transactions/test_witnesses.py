@@ -10,7 +10,7 @@ from harness.accounts import run_in_background
 from harness.shards import wait_for_witnesses
 
 NODE_COUNT = 9
-SETTINGS = {"mpp.peer_timeout": "3s"}
+SETTINGS = {"mpp.peer_timeout": "3s", "mpp.enable_witnesses": "on"}
 NOTE = "INSERT INTO notes VALUES (1)"
 
 
@@ -27,8 +27,8 @@ def start_nodes(cluster, nodes, *options):
     run_mppctl("start", "--dir", cluster.directory, *selection, *options, check=False)
 
 
-def copy_disk_before_commit(cluster, lost_nodes):
-    """Returns a disk that lacks only one commit. `lost_nodes` are killed before that commit."""
+def restore_disks_from_before_commit(cluster, servers, lost_nodes=()):
+    """Gives `servers` disks that lack only one commit, before which `lost_nodes` are killed."""
     coordinator = cluster.coordinator
     with cluster.connect(autocommit=False) as connection:
         connection.execute(NOTE)
@@ -37,17 +37,39 @@ def copy_disk_before_commit(cluster, lost_nodes):
         # The dispatcher then neither informs other nodes nor replaces the witnesses.
         coordinator.arm_fault("resolver_before_round", "pause")
         coordinator.wait_for_fault("resolver_before_round")
-        old_disk = coordinator.copy_disk()
+        old_disks = [server.copy_disk(f"old_{server.name}") for server in servers]
         for node in lost_nodes:
             node.kill()
     cluster.kill()
-    coordinator.disarm_all_faults()
-    return old_disk
+    for server, old_disk in zip(servers, old_disks, strict=True):
+        server.restore_disk(old_disk)
 
 
 def wait_for_answers(cluster, answer_count):
     query = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'is empty|waits for most' OR state = 'up'"
     wait_until(lambda: len(cluster.execute(query)) == answer_count)
+
+
+def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(start_cluster):
+    cluster = start_cluster(NODE_COUNT)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    restore_disks_from_before_commit(cluster, [cluster.coordinator, *cluster.data_nodes[:4]])
+    start_nodes(cluster, cluster.nodes, "--timeout=3")
+    with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
+        cluster.execute("TABLE notes")
+
+
+def test_disabled_witnesses_are_needed_for_one_more_start(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    cluster.execute(NOTE)
+    cluster.kill()
+    start_nodes(cluster, [coordinator, *nodes[4:]], "--set=mpp.enable_witnesses=off", "--timeout=3")
+    wait_for_answers(cluster, 5)
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+    start_nodes(cluster, nodes[:1], "--timeout=3")
+    wait_for_witnesses(cluster, [])
+    assert cluster.execute("TABLE notes") == [(1,)]
 
 
 def test_majority_with_one_witness_does_not_confirm_an_old_disk(cluster):
@@ -87,8 +109,7 @@ def test_majority_with_one_witness_does_not_confirm_an_old_disk(cluster):
 
 def test_commit_without_its_witnesses_is_known_to_half_of_the_nodes(cluster):
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
-    coordinator.restore_disk(copy_disk_before_commit(cluster, nodes[:4]))
-    coordinator.disarm_all_faults()
+    restore_disks_from_before_commit(cluster, [coordinator], lost_nodes=nodes[:4])
     start_nodes(cluster, [coordinator, *nodes[:4], nodes[8]])
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         cluster.execute("TABLE notes")

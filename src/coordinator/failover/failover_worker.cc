@@ -202,7 +202,8 @@ void end_recovery_without_sessions() {
     const size_t missing_vote_count = std::ranges::count_if(
         votes, [](const auto& vote) { return !vote || vote->candidate != Candidate::kStandby; });
     // This process cannot read which nodes are the witnesses.
-    if (should_have_witnesses(votes.size()) && has_witness_commit_quorum(missing_vote_count))
+    if (are_witnesses_enabled() && should_have_witnesses(votes.size()) &&
+        has_witness_commit_quorum(missing_vote_count))
       continue;
     if (count_votes(record, votes, Candidate::kStandby, false) == ElectionResult::kWon)
       return request_promotion();

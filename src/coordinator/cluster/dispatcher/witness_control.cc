@@ -8,6 +8,7 @@
 #include "coordinator/cluster/shared/standby.h"
 #include "engine/control/witness_choice.h"
 #include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 #include "transaction/quorum.h"
 
 extern "C" {
@@ -37,7 +38,7 @@ void WitnessControl::run_step() {
 void WitnessControl::start_change_if_needed() {
   std::set<NodeIndex> candidates = list_nodes_with_replicas();
   const bool are_witnesses_useful =
-      should_have_witnesses(candidates.size()) && !are_most_nodes_down();
+      are_witnesses_enabled() && should_have_witnesses(candidates.size()) && !are_most_nodes_down();
   std::erase_if(candidates, [](NodeIndex index) {
     return get_node_status(index).get_state() != NodeState::kUp;
   });
