@@ -1,4 +1,4 @@
-"""A small file system of its own for a server, which can be filled or lose its unsynced writes."""
+"""A small file system of its own for a server, which can fill up, hang or lose unsynced writes."""
 
 import errno
 import fcntl
@@ -6,6 +6,8 @@ import os
 import shutil
 import struct
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness.node import Node
@@ -14,6 +16,9 @@ from harness.waiting import wait_until
 # The ioctl EXT4_IOC_SHUTDOWN, and its flag that flushes neither data nor the journal.
 SHUTDOWN_REQUEST = 0x8004587D
 NO_LOG_FLUSH = 2
+# The ioctls FIFREEZE and FITHAW.
+FREEZE_REQUEST = 0xC0045877
+THAW_REQUEST = 0xC0045878
 
 
 class Disk:
@@ -51,19 +56,30 @@ class Disk:
     def release_filled_space(self) -> None:
         (self.directory / "filler").unlink()
 
+    @contextmanager
+    def block_writes(self) -> Iterator[None]:
+        self._send_request(FREEZE_REQUEST)
+        try:
+            yield
+        finally:
+            self._send_request(THAW_REQUEST)
+
     def drop_unsynced_writes(self) -> None:
         """Acts as a power loss. No process may use the disk."""
-        descriptor = os.open(self.directory, os.O_RDONLY)
-        try:
-            if os.fstat(descriptor).st_dev == self.directory.parent.stat().st_dev:
-                raise RuntimeError(f"{self.directory} is not a mount point")
-            fcntl.ioctl(descriptor, SHUTDOWN_REQUEST, struct.pack("I", NO_LOG_FLUSH))
-        finally:
-            os.close(descriptor)
+        self._send_request(SHUTDOWN_REQUEST, NO_LOG_FLUSH)
         # The threads of a killed process close its files after it has become a zombie.
         command = ["umount", str(self.directory)]
         wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
         self._mount_image()
+
+    def _send_request(self, request: int, argument: int = 0) -> None:
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            if os.fstat(descriptor).st_dev == self.directory.parent.stat().st_dev:
+                raise RuntimeError(f"{self.directory} is not a mount point")
+            fcntl.ioctl(descriptor, request, struct.pack("I", argument))
+        finally:
+            os.close(descriptor)
 
     def _mount_image(self) -> None:
         command = ["mount", "-o", "loop", str(self._image_path), str(self.directory)]

@@ -125,6 +125,31 @@ def test_stop_under_overlapping_writers_fails_none(start_cluster):
     assert (errors, result.stderr) == ([], "")
 
 
+def test_stop_beside_an_open_writer_delays_nobody_and_names_it(start_cluster):
+    settings = {"mpp.slow_flush_latency": 0, "mpp.peer_timeout": "60s"}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
+    insertion = "INSERT INTO scans SELECT generate_series(1, 1000)"
+    idle, writer = cluster.connect(autocommit=False), cluster.connect()
+    idle.execute(insertion)
+    command = ("stop", "--dir", cluster.directory, "--node=data1")
+    stop = run_in_background(lambda: run_mppctl(*command, "--timeout=8", check=False))
+    wait_until(lambda: cluster.coordinator.read_log().count("is still open") >= 4)
+    # The controller logs a failed attempt before it ends the attempt.
+    writer.execute(insertion)
+    cluster.coordinator.arm_fault("shard_lock_before_wait", "error")
+    # A commit could also wait for the copies that follow the refused stop.
+    with writer.transaction(force_rollback=True):
+        writer.execute(insertion)
+    cluster.coordinator.disarm_fault("shard_lock_before_wait")
+    assert f"pid {idle.info.backend_pid}," in stop.result(60).stderr
+    assert cluster.data_nodes[1].get_pid()
+    run_mppctl(*command, "--force")
+    with pytest.raises(psycopg.Error):
+        idle.commit()
+    assert cluster.fetch_value("SELECT count(*) FROM scans") == 1000
+
+
 def test_resize_under_overlapping_writers_completes(start_cluster):
     cluster = start_cluster(1, max_node_count=2)
     cluster.set_node_count(2)

@@ -31,6 +31,12 @@ constexpr char kListedShardsQuery[] = R"(
            bool_or(is_stopped AND is_listed AND NOT is_leader AND shard >= 0)
     FROM replicas GROUP BY shard HAVING bool_or(is_stopped AND is_listed) ORDER BY shard < 0, shard)";
 
+constexpr char kWritersQuery[] = R"(
+    SELECT format('  pid %s, user %I, database %I: %s, open for %s', pid, usename, datname, state,
+                  date_trunc('second', now() - xact_start))
+    FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename IS NOT NULL
+    ORDER BY xact_start LIMIT 5)";
+
 [[noreturn]] void refuse_stop(const std::string& shard) {
   throw_error(
       "no node was stopped, because no other running node has a synchronized replica of shard {}; "
@@ -40,20 +46,20 @@ constexpr char kListedShardsQuery[] = R"(
 }
 
 void run_handover(const ClusterConfig& config, const std::string& index_list,
-                  bool keeps_last_replicas, Clock::time_point deadline) {
+                  const HandoverOptions& options) {
   CoordinatorClient coordinator(config);
   // A coordinator that is only slow still serves reads that need the nodes.
   const auto try_execute = [&](const std::string& statement) {
     for (;;) {
       std::optional<Rows> rows = coordinator.try_execute(statement);
-      if (!keeps_last_replicas || coordinator.has_answered() || !coordinator.has_timed_out() ||
-          Clock::now() >= deadline)
+      if (!options.keeps_last_replicas || coordinator.has_answered() ||
+          !coordinator.has_timed_out() || Clock::now() >= options.deadline)
         return rows;
     }
   };
   if (config.mirror_count == 0 && coordinator.try_execute(kMirrorQuery) != Rows{{"t"}}) return;
   const auto list_guarded_shards = [&] {
-    if (!keeps_last_replicas) return Rows();
+    if (!options.keeps_last_replicas) return Rows();
     return try_execute(fmt::format(kListedShardsQuery, index_list)).value_or(Rows());
   };
   // The announcement would already cost the other shards a replica.
@@ -65,10 +71,19 @@ void run_handover(const ClusterConfig& config, const std::string& index_list,
     return rows ? rows != Rows{{"f"}} && list_guarded_shards().empty()
                 : !coordinator.has_answered();
   };
-  if (wait_until(is_complete, deadline)) return;
+  if (wait_until(is_complete, options.deadline)) return;
   // A follower stays listed only if its leader is not usable, as when it is being stopped too.
-  for (const auto& row : list_guarded_shards()) {
+  const Rows remaining_shards = list_guarded_shards();
+  for (const auto& row : remaining_shards) {
     if (row[1] == "f" || row[3] == "t") refuse_stop(row[0]);
+  }
+  if (options.keeps_writers && !remaining_shards.empty()) {
+    std::string writers;
+    for (const auto& row : try_execute(kWritersQuery).value_or(Rows())) writers += "\n" + row[0];
+    throw_error(
+        "no node was stopped, because a transaction that has written shard {} is still open; end "
+        "it, or abort it with --force. The oldest writing transactions are:{}",
+        remaining_shards[0][0], writers);
   }
   fmt::print(stderr,
              "Not all shards were handed over in time. Their open transactions will fail, and "
@@ -78,11 +93,11 @@ void run_handover(const ClusterConfig& config, const std::string& index_list,
 }  // namespace
 
 void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
-                      bool keeps_last_replicas, Clock::time_point deadline) {
+                      const HandoverOptions& options) {
   const std::vector<size_t> indexes = list_data_indexes(servers);
   if (indexes.empty()) return;
   try {
-    run_handover(config, absl::StrJoin(indexes, ", "), keeps_last_replicas, deadline);
+    run_handover(config, absl::StrJoin(indexes, ", "), options);
   } catch (const PasswordError& error) {
     if (config.mirror_count == 0) return;
     throw_error(

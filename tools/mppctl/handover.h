@@ -6,11 +6,18 @@
 
 namespace mppctl {
 
+struct HandoverOptions {
+  // Throw if the stop would make a mirrored shard unavailable.
+  bool keeps_last_replicas = false;
+  // Throw if the stop would abort a writing transaction. Needs `keeps_last_replicas`.
+  bool keeps_writers = false;
+  Clock::time_point deadline;
+};
+
 // Moves the leaderships and votes of the data nodes among `servers` to other replicas, and waits
 // for the reads that use them, so that their stop fails no transaction. Gives up at the deadline,
-// or if no coordinator answers. With `keeps_last_replicas`, throws if the stop would make a
-// mirrored shard unavailable.
+// or if no coordinator answers.
 void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
-                      bool keeps_last_replicas, Clock::time_point deadline);
+                      const HandoverOptions& options);
 
 }  // namespace mppctl

@@ -81,6 +81,7 @@ void add_commands(CLI::App& application, Options& options) {
   CLI::App* stop =
       add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
   stop->add_flag("--immediate", options.is_immediate, "Exit without a checkpoint");
+  stop->add_flag("--force", options.is_forced, "Abort the transactions that delay the stop");
   CLI::App* rebalance =
       add_cluster_command(application, "rebalance", "Wait until the shards are spread evenly",
                           rebalance_cluster, options);

@@ -28,6 +28,7 @@
 #include "coordinator/failover/standby_limits.h"
 #include "coordinator/failover/stream_gate.h"
 #include "coordinator/failover/voters.h"
+#include "coordinator/failover/wal_disk_monitor.h"
 #include "coordinator/failover/wal_replication.h"
 #include "datanode/worker.h"
 #include "network/candidate_client.h"
@@ -302,6 +303,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
                                            may_promote ? convert_to_ticks(promotion_delay_ms) : 0};
     const CoordinatorState previous_state = failover_.get_status().state;
     failover_.run_tick(observation, delays);
+    log_blocked_promotion(delays);
     if (const auto& partner = observation.partner) {
       const std::vector<ElectionRecord>& records = partner->state.records;
       partner_election_id_ = records.empty() || partner->is_replay_blocked ? 0 : records.back().id;
@@ -312,6 +314,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     status.wal_position = wal_position;
     if (role == CoordinatorRole::kPrimary)
       status.lost_majority = list_lost_majority(check_dispatcher_stall());
+    status.is_disk_hanging =
+        !observation.is_in_recovery && disk_monitor_.check_hang(wal_position, kTickInterval);
     status.history_state = get_history_state();
     status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
     status.stream_token = role == CoordinatorRole::kStandby ? get_stream_token() : streaming_token_;
@@ -349,6 +353,12 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   }
 
  private:
+  void log_blocked_promotion(CoordinatorFailoverDelays delays) {
+    const std::string_view reason = failover_.describe_blocked_promotion(delays);
+    if (std::exchange(logged_reason_, reason) != reason && !reason.empty())
+      write_log(fmt::format("this standby does not replace its coordinator, because {}", reason));
+  }
+
   // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
   // None counts while the postmaster is paused, because no new client can reach the dispatcher.
   // Neither can one during a smart shutdown, which an idle session prolongs without a limit.
@@ -541,6 +551,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
 
   CoordinatorFailover failover_{*this, load_state()};
   ReplicationMonitor monitor_;
+  WalDiskMonitor disk_monitor_;
   PartnerLink link_;
   // By election id. The requests of an election end once a tick has not counted its votes.
   std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
@@ -566,6 +577,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   std::chrono::milliseconds shutdown_duration_{};
   uint64_t partner_election_id_ = 0;
   std::optional<CoordinatorRole> logged_role_;
+  std::string_view logged_reason_;
   bool has_requested_promotion_ = false;
   bool may_be_superseded_ = false;
 };

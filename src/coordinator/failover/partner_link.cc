@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <libpq-fe.h>
 #include <poll.h>
 
@@ -74,6 +75,12 @@ void PartnerLink::keep_connected() {
     try {
       if (!connection_string.empty()) poll_partner(connection_string);
     } catch (const Error& error) {
+      {
+        // libpq reports the error number only as text.
+        const MutexLock lock(mutex_);
+        observation_.is_partner_port_closed =
+            absl::StrContains(error.what(), std::generic_category().message(ECONNREFUSED));
+      }
       if (std::exchange(logged_failure_, error.what()) == error.what() || is_stopping_) continue;
       write_log(fmt::format("the partner coordinator is not available: {}", error.what()));
     }
@@ -108,6 +115,7 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
     }
     observation_.partner = std::move(status);
     observation_.is_partner_shut_down = false;
+    observation_.is_partner_port_closed = false;
     if (is_first_round) ++observation_.connection_count;
   }
 }

@@ -18,6 +18,7 @@ constexpr ControlTime kMinLockTimeout{125};
 constexpr int kMaxDoublingCount = 5;
 constexpr int kUrgentDoublingCount = 4;
 constexpr int kRetryDelayFactor = 3;
+constexpr ControlTime kMinHandoverTimeout{1800};
 // The time for the last round is this plus twice the lock timeout.
 constexpr ControlTime kLastRoundTimeout{2000};
 
@@ -78,15 +79,17 @@ bool JobRunner::is_handover(const ShardJob& job) const {
 // A transaction that has outlasted the previous attempt and the delay after it will probably
 // outlast this attempt too. Holding back new writers would then only stall them.
 bool JobRunner::is_deferrable(const ShardJob& job) const {
-  return job.kind == JobKind::kLeaderChange && !job.is_urgent && !is_handover(job) &&
+  return job.kind == JobKind::kLeaderChange && !job.is_urgent &&
          failures_.contains({job.kind, job.shard_id, job.node_index});
 }
 
 // Transactions that overlap never leave the lock free, unless one attempt outlasts them all.
 ControlTime JobRunner::get_drain_timeout(const ShardJob& job) const {
   const ControlTime timeout = get_lock_timeout(job);
+  // A deferrable attempt waits for the overdue transactions, and then for those that began
+  // meanwhile.
   if (is_handover(job) && failures_.contains({job.kind, job.shard_id, job.node_index}))
-    return kMaxAwaitedTransactionDuration;
+    return std::max(kMinHandoverTimeout, environment_.get_transaction_duration() * 5 / 2);
   if (!is_operator_waiting_ || get_lock_kind(job) != ShardLockKind::kWrite) return timeout;
   return std::max(timeout, environment_.get_transaction_duration() * 3 / 2);
 }

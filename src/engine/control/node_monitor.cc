@@ -21,6 +21,14 @@ constexpr int kMinorityDelayFactor = 15;
 constexpr int kSlowLatencyFactor = 5;
 constexpr ControlTime kEvictionDelay{4000};
 constexpr ControlTime kMaxMedianLatency{100};
+// A disk hangs only if its latency also exceeds this multiple of the median. Its replicas are
+// removed before they are copied, so an overload of all disks must not reach that ratio.
+constexpr int kStallLatencyFactor = 20;
+// A node is evicted when it has left kMinPauseCount polls unanswered for kMinPauseDuration each,
+// with at most kMaxPauseInterval between two of these pauses.
+constexpr int kMinPauseCount = 3;
+constexpr ControlTime kMinPauseDuration{1000};
+constexpr ControlTime kMaxPauseInterval{10000};
 // If more nodes are slow, the others could not take over their work.
 constexpr size_t kNodesPerSlowEviction = 4;
 // A verdict of FailureDetector can outlast its cause by this long.
@@ -113,6 +121,19 @@ bool NodeMonitor::may_evict_node(NodeIndex node_index, const ControlOptions& opt
          evicted_count * kNodesPerSlowEviction < evicted_count + usable_count;
 }
 
+bool NodeMonitor::track_pauses(NodeIndex node_index, bool is_delaying_commits) {
+  LatencyHistory& history = latency_histories_[node_index];
+  const Poll& poll = polls_[node_index];
+  if (now_ > history.pause_time + kMaxPauseInterval) history.pause_count = 0;
+  if (poll.request_id == 0 || now_ < poll.request_time + kMinPauseDuration) {
+    history.is_paused = false;
+  } else if (is_delaying_commits && !std::exchange(history.is_paused, true)) {
+    ++history.pause_count;
+  }
+  if (history.is_paused) history.pause_time = now_;
+  return history.pause_count >= kMinPauseCount && now_ <= history.pause_time + kPollInterval;
+}
+
 void NodeMonitor::update_evictions(const ControlOptions& options,
                                    absl::FunctionRef<bool(NodeIndex)> is_transferring,
                                    absl::FunctionRef<bool(NodeIndex)> is_redundant) {
@@ -128,6 +149,8 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
   const ControlTime limit = median > kMaxMedianLatency
                                 ? ControlTime::max()
                                 : std::max(options.slow_flush_latency, kSlowLatencyFactor * median);
+  const ControlTime stall_limit =
+      std::max({options.stall_timeout, options.slow_flush_latency, kStallLatencyFactor * median});
   // The stopping node may have the only replica of the shards that it shared with an evicted one.
   const bool is_any_node_stopping =
       std::ranges::any_of(nodes_, [](const Node& node) { return node.connection.is_stopping; });
@@ -135,26 +158,29 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
     Node& node = nodes_[index];
     LatencyHistory& history = latency_histories_[index];
     const NodeConnection& connection = node.connection;
-    node.is_stalled =
-        node.is_answering() && connection.flush_latency > std::max(limit, options.stall_timeout);
+    node.is_stalled = node.is_answering() && connection.flush_latency > stall_limit;
     if (!connection.has_slow_network) {
       history.network_excuse_end = {};
     } else if (is_transferring(index)) {
       history.network_excuse_end = now_ + kMaxNetworkVerdictAge;
     }
+    const bool has_slow_flush = options.slow_flush_latency.count() > 0 &&
+                                connection.flush_latency > limit && !is_transferring(index);
+    const bool is_intermittent = track_pauses(index, has_slow_flush);
     const bool has_high_latency =
-        options.slow_flush_latency.count() > 0 &&
-        ((connection.flush_latency > limit && !is_transferring(index)) ||
-         (connection.has_slow_network && now_ >= history.network_excuse_end));
-    // A node that is only paused must be able to catch up at once when it continues.
-    const bool is_slow = has_recent_report(index) && median <= kMaxMedianLatency &&
-                         (connection.is_partitioned || has_high_latency);
+        has_slow_flush || is_intermittent ||
+        (options.slow_flush_latency.count() > 0 && connection.has_slow_network &&
+         now_ >= history.network_excuse_end);
+    // A node that is paused only once must be able to catch up at once when it continues.
+    const bool is_slow =
+        is_intermittent || (has_recent_report(index) && median <= kMaxMedianLatency &&
+                            (connection.is_partitioned || has_high_latency));
     // A partition stops every write that spans all nodes, so it takes only half the delay.
     const int rate = !is_slow ? -2 : connection.is_partitioned ? 2 : 1;
     history.slow_time =
         std::clamp(history.slow_time + rate * elapsed_, ControlTime(), kEvictionDelay);
-    if (history.slow_time == kEvictionDelay && !node.is_evicted && !is_any_node_stopping &&
-        may_evict_node(index, options) && is_redundant(index)) {
+    if ((history.slow_time == kEvictionDelay || is_intermittent) && !node.is_evicted &&
+        !is_any_node_stopping && may_evict_node(index, options) && is_redundant(index)) {
       node.is_evicted = true;
       if (now_ > history.readmission_time + kEvictionMemoryTime) history.eviction_count = 0;
       ++history.eviction_count;

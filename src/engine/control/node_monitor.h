@@ -88,8 +88,15 @@ class NodeMonitor {
     // Until then, a transfer may be the cause of NodeConnection::has_slow_network.
     ControlTime network_excuse_end{};
     int eviction_count = 0;
+    // The pauses in the current series, and the last time at which the node was in one.
+    int pause_count = 0;
+    ControlTime pause_time{};
+    bool is_paused = false;
   };
 
+  // Counts the node's pauses, and returns whether it pauses repeatedly. A pause counts only with
+  // `is_delaying_commits`.
+  bool track_pauses(NodeIndex node_index, bool is_delaying_commits);
   [[nodiscard]] bool may_evict_node(NodeIndex node_index, const ControlOptions& options) const;
   [[nodiscard]] bool has_half_answered_since(ControlTime time, const ControlOptions& options) const;
 

@@ -99,6 +99,18 @@ class ModelCluster final : public ControlEnvironment {
     }
   }
 
+  // Also checks that no shard loses a copy.
+  void pause_node(NodeIndex node_index, ControlTime duration) {
+    Node& node = nodes[node_index];
+    node.is_silent = true;
+    for (ControlTime elapsed{}; elapsed < duration; elapsed += 500ms) {
+      node.connection.flush_latency = elapsed;
+      run_with_all_copies(500ms);
+    }
+    node.is_silent = false;
+    node.connection.flush_latency = {};
+  }
+
   void expect_balanced() {
     const ControlSummary summary = controller->make_summary();
     EXPECT_EQ(summary.unbalanced_shard_count, 0) << summary.last_error;
@@ -134,7 +146,11 @@ class ModelCluster final : public ControlEnvironment {
     return true;
   }
 
-  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool /*is_deferrable*/) override {
+  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable) override {
+    if (has_open_writer && kind == ShardLockKind::kWrite) {
+      if (!is_deferrable) blocked_write_times.insert(now_);
+      return false;
+    }
     if (generator() % 4 != 0) locks.emplace(kind, shard_id);
     return locks.contains({kind, shard_id});
   }
@@ -152,6 +168,10 @@ class ModelCluster final : public ControlEnvironment {
   std::set<std::pair<ShardLockKind, ShardId>> locks;
   bool is_standby_stalled = false;
   bool has_commits = true;
+  // One transaction holds the write locks of all shards.
+  bool has_open_writer = false;
+  // The steps in which new writers have waited for that transaction.
+  std::set<ControlTime> blocked_write_times;
   // The copies to a node that had no files of the shard.
   int full_copy_count = 0;
   std::optional<ShardController> controller;
@@ -450,6 +470,56 @@ TEST(ShardControllerTest, HangingDiskIsRemovedUnlessAllDisksHang) {
   cluster.nodes[1].connection.flush_latency = 5ms;
   cluster.run_for(2s);
   EXPECT_EQ(cluster.count_replicas(0), 0);
+}
+
+TEST(ShardControllerTest, HangingDiskIsRemovedAmongSlowOnesButTheSlowestIsNot) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    ModelCluster cluster(4, 2, seed);
+    for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 600ms;
+    cluster.nodes[1].connection.flush_latency = 6s;
+    cluster.run_with_all_copies(20s);
+    for (const NodeIndex index : {0, 2, 3}) cluster.nodes[index].connection.flush_latency = 150ms;
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.count_replicas(1), 0) << "seed " << seed;
+  }
+}
+
+TEST(ShardControllerTest, RepeatedPausesEvictANodeWithAGrowingReadmissionDelay) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelCluster cluster(4, 2, seed);
+    for (int count = 0; count < 4; ++count) {
+      cluster.pause_node(1, 3s);
+      cluster.run_with_all_copies(15s);
+      cluster.expect_balanced();
+    }
+    for (const ControlTime min_readmission_delay : {25s, 55s}) {
+      for (int count = 0; count < 10; ++count) {
+        cluster.pause_node(1, 3s);
+        cluster.run_with_all_copies(1s);
+      }
+      EXPECT_EQ(cluster.count_replicas(1), 0);
+      cluster.run_with_all_copies(min_readmission_delay);
+      EXPECT_EQ(cluster.count_replicas(1), 0);
+      cluster.run_with_all_copies(40s);
+      cluster.expect_balanced();
+    }
+  }
+}
+
+TEST(ShardControllerTest, PlannedStopBesideAnOpenWriterBlocksTheOthersOnlyOnce) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelCluster cluster(4, 2, seed);
+    cluster.has_open_writer = true;
+    cluster.nodes[1].connection.is_stopping = true;
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster.count_leaderships(1), 4);
+    EXPECT_LE(cluster.blocked_write_times.size(), 10);
+    cluster.has_open_writer = false;
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.count_replicas(1), 0);
+  }
 }
 
 TEST(ShardControllerTest, NoReplicaIsRemovedInFavorOfASilentOne) {

@@ -4,6 +4,18 @@
 #include <utility>
 
 namespace mpp {
+namespace {
+
+constexpr int kDiskProbeTickCount = 10;
+// A shorter fault or election is not worth a log entry.
+constexpr int kMinReportedTickCount = 60;
+
+}  // namespace
+
+int CoordinatorFailoverDelays::get_short_promotion_tick_count() const {
+  return std::min(promotion_tick_count,
+                  std::max((promotion_tick_count + 3) / 4, detachment_tick_count * 3 / 2));
+}
 
 // Votes are counted and acted on in one tick, so no record is written or confirmed in between.
 void CoordinatorFailover::run_tick(const CoordinatorFailoverObservation& observation,
@@ -20,7 +32,7 @@ void CoordinatorFailover::run_tick(const CoordinatorFailoverObservation& observa
       run_primary(observation, delays.detachment_tick_count);
       break;
     case CoordinatorRole::kStandby:
-      run_standby(observation, delays.promotion_tick_count);
+      run_standby(observation, delays);
       break;
     case CoordinatorRole::kPromoting:
       if (!observation.is_in_recovery) state_.role = CoordinatorRole::kAlone;
@@ -80,8 +92,18 @@ void CoordinatorFailover::run_primary(const CoordinatorFailoverObservation& obse
   }
 }
 
+void CoordinatorFailover::count_failed_ticks(const CoordinatorFailoverObservation& observation) {
+  if (observation.partner) is_partner_disk_hanging_ = observation.partner->is_disk_hanging;
+  const bool has_failed =
+      has_heard_partner_ && (is_partner_disk_hanging_ || observation.is_partner_port_closed);
+  failed_tick_count_ = has_failed ? failed_tick_count_ + 1 : 0;
+  // If both servers share the hanging storage, this flush blocks, and so suspends the count.
+  if (is_partner_disk_hanging_ && failed_tick_count_ % kDiskProbeTickCount == 1)
+    environment_.store_state(state_);
+}
+
 void CoordinatorFailover::run_standby(const CoordinatorFailoverObservation& observation,
-                                      int delay_tick_count) {
+                                      CoordinatorFailoverDelays delays) {
   const std::optional<PartnerStatus>& partner = observation.partner;
   const bool is_own_coordinator = partner && partner->state.standby_name == state_.own_name &&
                                   partner->history_state != HistoryState::kOutdated;
@@ -96,7 +118,10 @@ void CoordinatorFailover::run_standby(const CoordinatorFailoverObservation& obse
       state_.records.push_back(partner->state.records.back());
     }
   }
-  if (!is_election_due(observation, delay_tick_count)) {
+  count_failed_ticks(observation);
+  const bool has_partner_failed = delays.promotion_tick_count > 0 && has_enough_voters() &&
+                                  failed_tick_count_ >= delays.get_short_promotion_tick_count();
+  if (!has_partner_failed && !is_election_due(observation, delays.promotion_tick_count)) {
     abandon_election();
   } else if (run_election(Candidate::kStandby, observation)) {
     state_.role = CoordinatorRole::kPromoting;
@@ -144,6 +169,24 @@ bool CoordinatorFailover::may_be_superseded(CoordinatorFailoverDelays delays) co
          delays.promotion_tick_count > 0 && silent_tick_count_ >= delays.promotion_tick_count;
 }
 
+std::string_view CoordinatorFailover::describe_blocked_promotion(
+    CoordinatorFailoverDelays delays) const {
+  if (state_.role != CoordinatorRole::kStandby ||
+      std::max({silent_tick_count_, stalled_tick_count_, failed_tick_count_}) <
+          kMinReportedTickCount)
+    return {};
+  if (state_.records.empty()) return "it is not attached, and may lack commits";
+  if (has_lost_election_) return "the data nodes have voted for its coordinator";
+  if (election_tick_count_ >= kMinReportedTickCount)
+    return "too few data nodes have voted for it; the others are unreachable, have restarted or "
+           "reject its disk";
+  if (election_tick_count_ > 0) return {};
+  if (!has_enough_voters()) return "an automatic election needs 3 data nodes; run mppctl promote";
+  if (delays.promotion_tick_count == 0)
+    return "mpp.promotion_delay is 0, its replay is blocked, or it is shutting down";
+  return {};
+}
+
 bool CoordinatorFailover::is_election_due(const CoordinatorFailoverObservation& observation,
                                           int delay_tick_count) const {
   if (observation.command >= OperatorCommand::kContinueAlone) return true;
@@ -160,6 +203,7 @@ bool CoordinatorFailover::is_election_due(const CoordinatorFailoverObservation& 
 bool CoordinatorFailover::run_election(Candidate candidate,
                                        const CoordinatorFailoverObservation& observation) {
   if (!state_.records.empty()) running_election_id_ = state_.records.back().id;
+  ++election_tick_count_;
   // The other half of the voters may have stored a commit that an old disk lacks. The operator's
   // detachment with two voters is exempt: it supersedes no server, and does not confirm the disk.
   const bool may_win_tie = observation.is_disk_confirmed ||
@@ -173,6 +217,7 @@ bool CoordinatorFailover::run_election(Candidate candidate,
 
 void CoordinatorFailover::abandon_election() {
   has_lost_election_ = false;
+  election_tick_count_ = 0;
   if (running_election_id_ != 0) contested_election_id_ = std::exchange(running_election_id_, 0);
 }
 

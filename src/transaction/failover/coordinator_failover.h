@@ -37,6 +37,8 @@ struct PartnerStatus {
   uint64_t commit_position = 0;
   // The highest cluster version that the server supports.
   uint32_t max_cluster_version = 0;
+  // Of a coordinator: whether a write or flush of its WAL has lasted for mpp.peer_timeout.
+  bool is_disk_hanging = false;
 };
 
 enum class OperatorCommand : uint8_t {
@@ -54,6 +56,8 @@ struct CoordinatorFailoverObservation {
   uint64_t connection_count = 0;
   // Whether the last connection ended with an orderly shutdown of the partner.
   bool is_partner_shut_down = false;
+  // Whether the partner's machine has refused the latest connection attempt.
+  bool is_partner_port_closed = false;
   bool is_in_recovery = false;
   // Whether this server's disk is known not to be an old copy.
   bool is_disk_confirmed = true;
@@ -77,6 +81,10 @@ struct CoordinatorFailoverObservation {
 struct CoordinatorFailoverDelays {
   int detachment_tick_count = 0;
   int promotion_tick_count = 0;
+
+  // The promotion delay for a closed port or a hanging disk. A firewall can also refuse
+  // connections, so a coordinator that still runs gets the time to detach its standby first.
+  [[nodiscard]] int get_short_promotion_tick_count() const;
 };
 
 class CoordinatorFailoverEnvironment {
@@ -111,12 +119,16 @@ class CoordinatorFailover {
   // Whether this coordinator's standby has been silent, and could not be detached, for so long that
   // it has probably been promoted.
   [[nodiscard]] bool may_be_superseded(CoordinatorFailoverDelays delays) const;
+  // Returns why this standby has not replaced its failed coordinator, or an empty string.
+  [[nodiscard]] std::string_view describe_blocked_promotion(CoordinatorFailoverDelays delays) const;
 
  private:
   void run_alone(const CoordinatorFailoverObservation& observation);
   void run_attaching(const CoordinatorFailoverObservation& observation, int delay_tick_count);
   void run_primary(const CoordinatorFailoverObservation& observation, int delay_tick_count);
-  void run_standby(const CoordinatorFailoverObservation& observation, int delay_tick_count);
+  void run_standby(const CoordinatorFailoverObservation& observation,
+                   CoordinatorFailoverDelays delays);
+  void count_failed_ticks(const CoordinatorFailoverObservation& observation);
   void renew_records(const CoordinatorFailoverObservation& observation,
                      const PartnerStatus& standby);
   void append_record(const CoordinatorFailoverObservation& observation);
@@ -136,6 +148,10 @@ class CoordinatorFailover {
   int64_t silent_tick_count_ = 0;
   // Of a standby that flushes nothing, or of an isolated coordinator.
   int64_t stalled_tick_count_ = 0;
+  // Of a coordinator whose port is closed or whose disk hangs.
+  int64_t failed_tick_count_ = 0;
+  bool is_partner_disk_hanging_ = false;
+  int64_t election_tick_count_ = 0;
   // The value of CoordinatorFailoverObservation::connection_count when the last record was written.
   uint64_t recorded_connection_count_ = 0;
   uint64_t running_election_id_ = 0;

@@ -48,6 +48,7 @@ struct Server final : CoordinatorFailoverEnvironment {
   void run_tick(std::optional<PartnerStatus> partner, OperatorCommand command = {}) {
     CoordinatorFailoverObservation observation{.partner = std::move(partner),
                                                .connection_count = 1,
+                                               .is_partner_port_closed = is_partner_port_closed,
                                                .is_in_recovery = state.role == kStandby,
                                                .is_disk_confirmed = is_disk_confirmed,
                                                .is_partner_isolated = is_partner_isolated,
@@ -56,7 +57,7 @@ struct Server final : CoordinatorFailoverEnvironment {
     for (uint16_t index = 0; index < kNodeCount; ++index) {
       if (nodes.voters[index]) observation.voters.push_back({"", index, nodes.incarnations[index]});
     }
-    succession->run_tick(observation, kDelays);
+    succession->run_tick(observation, delays);
   }
 
   // Runs without the partner for longer than every delay.
@@ -65,8 +66,15 @@ struct Server final : CoordinatorFailoverEnvironment {
     for (int count = 0; count < 30; ++count) run_tick(std::nullopt);
   }
 
-  [[nodiscard]] PartnerStatus get_status() const { return succession->get_status(); }
-  void store_state(const CoordinatorState& new_state) override { state = new_state; }
+  [[nodiscard]] PartnerStatus get_status() const {
+    PartnerStatus status = succession->get_status();
+    status.is_disk_hanging = is_disk_hanging;
+    return status;
+  }
+  void store_state(const CoordinatorState& new_state) override {
+    state = new_state;
+    ++flush_count;
+  }
   uint64_t generate_election_id() override { return nodes.next_id++; }
   bool has_standby_all_commits() override { return confirmed_commit_count == commits.size(); }
 
@@ -90,6 +98,10 @@ struct Server final : CoordinatorFailoverEnvironment {
   NodeSet reachable_nodes;
   bool is_disk_confirmed = true;
   bool is_partner_isolated = false;
+  bool is_partner_port_closed = false;
+  bool is_disk_hanging = false;
+  CoordinatorFailoverDelays delays = kDelays;
+  int flush_count = 0;
   std::set<uint64_t> commits;
   size_t confirmed_commit_count = 0;
 };
@@ -131,6 +143,43 @@ TEST_F(CoordinatorFailoverTest, IsolatedCoordinatorIsReplacedAlthoughItAnswers) 
   run_connected();
   EXPECT_EQ(standby.state.role, kAlone);
   EXPECT_TRUE(coordinator.succession->is_superseded());
+}
+
+TEST_F(CoordinatorFailoverTest, HangingDiskPromotesAStandbyThatCanFlush) {
+  standby.reachable_nodes = 0b111;
+  standby.delays.promotion_tick_count = 48;
+  for (const bool is_hanging : {true, false, true}) {
+    coordinator.is_disk_hanging = is_hanging;
+    standby.flush_count = 0;
+    run_connected();
+    EXPECT_EQ(standby.state.role, kStandby);
+    EXPECT_EQ(standby.flush_count > 0, is_hanging);
+  }
+  run_connected();
+  EXPECT_EQ(standby.state.role, kPromoting);
+}
+
+TEST_F(CoordinatorFailoverTest, ClosedPortShortensThePromotionDelay) {
+  standby.delays.promotion_tick_count = 100;
+  standby.run_partitioned(0b111);
+  EXPECT_EQ(standby.state.role, kStandby);
+  standby.is_partner_port_closed = true;
+  standby.run_partitioned(0b111);
+  EXPECT_EQ(standby.state.role, kAlone);
+}
+
+TEST_F(CoordinatorFailoverTest, ClosedPortDoesNotShortenTheStartupDelay) {
+  standby.delays.promotion_tick_count = 10;
+  standby.restart_server();
+  standby.is_partner_port_closed = true;
+  standby.run_partitioned(0b111);
+  EXPECT_EQ(standby.state.role, kStandby);
+}
+
+TEST_F(CoordinatorFailoverTest, BlockedPromotionHasAReason) {
+  EXPECT_EQ(standby.succession->describe_blocked_promotion(kDelays), "");
+  for (int count = 0; count < 3; ++count) standby.run_partitioned(0b100);
+  EXPECT_TRUE(standby.succession->describe_blocked_promotion(kDelays).starts_with("too few"));
 }
 
 TEST_F(CoordinatorFailoverTest, TwoVotersElectOnlyOnCommand) {
@@ -261,6 +310,8 @@ TEST(CoordinatorFailoverSimulationTest, NeverLosesACommitOrElectsTwoCoordinators
         default:
           servers[index]->reachable_nodes = node_set;
           standby.is_partner_isolated = seed % 4 == 0;
+          standby.is_partner_port_closed = seed % 5 == 0;
+          coordinator.is_disk_hanging = seed % 7 == 0;
           servers[index]->run_tick(std::exchange(sent_statuses[1 - index], std::nullopt));
       }
       if (coordinator.state.role == kAlone) acknowledged_commits = coordinator.commits;

@@ -1,0 +1,62 @@
+"""A hanging disk or a closed port promotes the standby early, and a blocked promotion is logged."""
+
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness import wait_until
+from harness.accounts import create_accounts, run_in_background
+from harness.disks import Disk
+from harness.manual_hosts import ManualHosts
+
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+
+
+def wait_for_promotion(hosts):
+    wait_until(lambda: "is being promoted" in hosts.standby.read_log())
+    hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
+
+
+def test_coordinator_with_a_hanging_disk_is_replaced(tmp_path):
+    with ExitStack() as cleanup:
+        try:
+            disk = Disk(tmp_path / "wal", 128)
+        except (OSError, subprocess.CalledProcessError) as error:
+            pytest.skip(f"cannot mount a file system: {error}")
+        cleanup.callback(disk.close)
+        hosts = cleanup.enter_context(ManualHosts(tmp_path / "hosts", node_count=3))
+        hosts.start()
+        create_accounts(hosts)
+        hosts.execute(DEPOSIT)
+        old = hosts.coordinator
+        old.kill()
+        wal_directory = old.data_directory / "pg_wal"
+        subprocess.run(["cp", "-a", wal_directory, disk.directory], check=True)
+        shutil.rmtree(wal_directory)
+        wal_directory.symlink_to(disk.directory / "pg_wal")
+        hosts.start()
+        hosts.wait_for_attachment()
+        hosts.set_setting("mpp.promotion_delay", "11s")
+        with disk.block_writes():
+            deposit = run_in_background(hosts.execute, DEPOSIT, old)
+            wait_for_promotion(hosts)
+            assert "this coordinator's disk hangs" in old.read_log()
+            assert hosts.fetch_balance() == 1
+        assert deposit.exception(60)
+        wait_until(lambda: not old.get_pid())
+
+
+def test_standby_logs_why_it_does_not_replace_a_killed_coordinator(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.execute(DEPOSIT)
+        hosts.coordinator.kill()
+        wait_until(lambda: "because mpp.promotion_delay is 0" in hosts.standby.read_log())
+        with hosts.data_nodes[0].pause(), hosts.data_nodes[1].pause():
+            hosts.set_setting("mpp.promotion_delay", "11s")
+            wait_until(lambda: "because too few data nodes" in hosts.standby.read_log())
+        wait_for_promotion(hosts)
+        assert hosts.fetch_balance() == 1
