@@ -9,6 +9,7 @@
 #include <forward_list>
 #include <fstream>
 
+#include "common/default_timeouts.h"
 #include "common/fault_point.h"
 #include "postgres/error_boundary.h"
 
@@ -136,7 +137,7 @@ void define_cluster_settings() {
       "mpp.enable_join_cache", "Lets a data node keep join tables and filters for later queries.",
       nullptr, &enable_join_cache, true, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   define_integer("mpp.peer_timeout", "Silence after which another node counts as down.",
-                 &peer_timeout_ms, 5000, 100, GUC_UNIT_MS);
+                 &peer_timeout_ms, kDefaultPeerTimeoutMs, 100, GUC_UNIT_MS);
   define_integer("mpp.memory_limit", "Memory for the joins, aggregates and sorts of a data node.",
                  &memory_limit_kb, 256 << 10, 64, GUC_UNIT_KB);
   define_integer("mpp.resident_memory_target",

@@ -138,6 +138,8 @@ void print_status(const Options& options) {
   fmt::print("{}", options.is_json ? list.dump(2) + "\n" : table);
   std::fflush(stdout);
   if (!options.is_json) fmt::print("{}", describe_activity(servers, config.password));
+  std::fflush(stdout);
+  if (options.checks_health) check_health(update_node_list(config, options));
 }
 
 }  // namespace mppctl

@@ -43,6 +43,7 @@ struct Options {
   std::vector<std::string> source_node_names;
   bool is_immediate = false;
   bool is_json = false;
+  bool checks_health = false;
 
   [[nodiscard]] std::chrono::seconds get_timeout() const {
     return std::chrono::seconds(timeout_seconds);
@@ -79,6 +80,10 @@ void rebalance_cluster(const Options& options);
 void recover_shards(const Options& options);
 void resize_cluster(const Options& options);
 void print_status(const Options& options);
+// Prints gauges in the text format of Prometheus, also if no coordinator answers.
+void print_metrics(const Options& options);
+// Throws an error that lists the cluster's problems, if it has any.
+void check_health(const ClusterConfig& config);
 void promote_standby(const Options& options);
 void detach_standby(const Options& options);
 void attach_standby(const Options& options);

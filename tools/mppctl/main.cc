@@ -129,8 +129,14 @@ void add_commands(CLI::App& application, Options& options) {
         ->capture_default_str();
   }
 
-  add_cluster_command(application, "status", "Show the servers", print_status, options)
-      ->add_flag("--json", options.is_json, "Print a JSON list");
+  CLI::App* status =
+      add_cluster_command(application, "status", "Show the servers", print_status, options);
+  status->add_flag("--json", options.is_json, "Print a JSON list");
+  status->add_flag("--check", options.checks_health,
+                   "Exit with 1 unless the whole cluster is healthy");
+  CLI::App* metrics = add_cluster_command(
+      application, "metrics", "Print the cluster's metrics for Prometheus", print_metrics, options);
+  metrics->remove_option(metrics->get_option("--node"));
 
   CLI::App* copy = application.add_subcommand(
       "copy-runtime", "Copy the programs, libraries and time zones to a relocatable directory");

@@ -19,6 +19,7 @@
 #include "mppctl/standby.h"
 #include "mppctl/standby_wal.h"
 #include "mppctl/tablespace_copy.h"
+#include "mppctl/timeouts.h"
 #include "mppctl/upgrade.h"
 
 namespace mppctl {
@@ -85,6 +86,7 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
     add_setting(config.settings, setting.substr(0, equals), setting.substr(equals + 1));
     config.option_setting_names.insert(absl::AsciiStrToLower(setting.substr(0, equals)));
   }
+  validate_timeout_order(config, stored);
   return config;
 }
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "common/backup_and_standby.h"
+#include "common/default_timeouts.h"
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "common/serialization.h"
@@ -56,7 +57,6 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{50};
-constexpr std::chrono::milliseconds kVoteTimeout{1500};
 // The sessions of a smart shutdown have this multiple of mpp.peer_timeout to end.
 constexpr int kShutdownTimeoutFactor = 6;
 // The constant value of synchronous_standby_names. It is longer than any application_name, so only
@@ -602,14 +602,14 @@ void run_worker() {
 }  // namespace
 
 void initialize_coordinator_failover() {
-  DefineCustomIntVariable("mpp.detachment_delay",
-                          "Silence of the standby after which the coordinator detaches it.",
-                          "0 disables automatic detachment.", &detachment_delay_ms, 2000, 0,
-                          INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
-  DefineCustomIntVariable("mpp.promotion_delay",
-                          "Silence of the coordinator after which the standby replaces it.",
-                          "0 disables automatic promotion.", &promotion_delay_ms, 11000, 0, INT_MAX,
-                          PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "mpp.detachment_delay", "Silence of the standby after which the coordinator detaches it.",
+      "0 disables automatic detachment.", &detachment_delay_ms, kDefaultDetachmentDelayMs, 0,
+      INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "mpp.promotion_delay", "Silence of the coordinator after which the standby replaces it.",
+      "0 disables automatic promotion.", &promotion_delay_ms, kDefaultPromotionDelayMs, 0, INT_MAX,
+      PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
   DefineCustomStringVariable(kStandbyAddressSetting, "Address of a standby on a new machine.",
                              nullptr, &standby_address, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr,
                              nullptr, nullptr);
