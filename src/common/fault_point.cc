@@ -24,6 +24,7 @@ void hit_fault_point(std::string_view name) {
   const std::filesystem::path path = std::filesystem::path(fault_directory) / name;
   std::string action;
   if (!(std::ifstream(path) >> action)) return;
+  if (action == "delay") return std::this_thread::sleep_for(std::chrono::milliseconds(120));
   // Of several threads that arrive together, only the one that removes the file acts.
   if (action != "pause" && !std::filesystem::remove(path)) return;
   std::ofstream(path.string() + ".hit").flush();

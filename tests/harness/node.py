@@ -148,7 +148,9 @@ class Node:
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
 
-    def arm_fault(self, point_name: str, action: Literal["crash", "error", "pause"]) -> None:
+    def arm_fault(
+        self, point_name: str, action: Literal["crash", "error", "pause", "delay"]
+    ) -> None:
         """Makes hit_fault_point(point_name) perform `action`; a pause lasts until disarm_fault."""
         directory = self.data_directory / FAULT_DIRECTORY_NAME
         directory.mkdir(exist_ok=True)

@@ -20,22 +20,21 @@ def wait_for_promotion(hosts):
 
 
 def test_coordinator_with_a_hanging_disk_is_replaced(tmp_path):
-    with ExitStack() as cleanup:
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts, ExitStack() as cleanup:
+        hosts.start()
+        old = hosts.coordinator
         try:
-            disk = Disk(tmp_path / "wal", 128)
+            disk = Disk(old.data_directory / "disk", 128)
         except (OSError, subprocess.CalledProcessError) as error:
             pytest.skip(f"cannot mount a file system: {error}")
         cleanup.callback(disk.close)
-        hosts = cleanup.enter_context(ManualHosts(tmp_path / "hosts", node_count=3))
-        hosts.start()
         create_accounts(hosts)
         hosts.execute(DEPOSIT)
-        old = hosts.coordinator
         old.kill()
         wal_directory = old.data_directory / "pg_wal"
         subprocess.run(["cp", "-a", wal_directory, disk.directory], check=True)
         shutil.rmtree(wal_directory)
-        wal_directory.symlink_to(disk.directory / "pg_wal")
+        wal_directory.symlink_to("disk/pg_wal")
         hosts.start()
         hosts.wait_for_attachment()
         hosts.set_setting("mpp.promotion_delay", "11s")

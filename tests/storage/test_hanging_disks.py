@@ -77,6 +77,17 @@ def test_reads_continue_while_a_disk_hangs(start_cluster):
     insertion.exception()
 
 
+def test_hanging_disk_is_removed_while_the_others_are_slow(start_cluster):
+    cluster = start_cluster(2, {"fsync": "off"}, has_mirrors=True)
+    hanging, slow = cluster.data_nodes
+    slow.arm_fault("group_commit_start", "delay")
+    hanging.arm_fault("group_commit_start", "pause")
+    wait_until(lambda: not list_shards(cluster, hanging))
+    # The disconnection follows much later, and has another reason.
+    assert "because its disk hangs" in cluster.coordinator.read_log()
+    hanging.disarm_all_faults()
+
+
 def test_vacuum_does_not_wait_for_a_removed_node(start_cluster):
     cluster = start_cluster(2, {"autovacuum": "off"}, has_mirrors=True)
     node = cluster.data_nodes[0]

@@ -42,6 +42,7 @@ void GroupCommit::flush_changes(NodeStore& store, SegmentFiles& files) {
   const bool has_vote = std::exchange(has_vote_, false);
   lock.unlock();
   if (callbacks.empty() && released_files.empty()) return;
+  hit_fault_point("group_commit_start");
 
   NodeStore::Lock store_lock = store.acquire_lock();
   const std::vector<RecordChange> changes = store.take_changes();
