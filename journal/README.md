@@ -36,6 +36,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Automatic promotion, and no stale reads](automatic-succession.md)
 - [Witnesses for commit positions](witnesses.md)
 - [Costs that grew with the node count](flat-costs.md)
+- [Commits during partial faults](partial-faults.md)
 - [The cost of a round trip](round-trip-cost.md)
 - [Key lookups and two-row transfers](short-transactions.md)
 
