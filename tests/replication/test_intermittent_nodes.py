@@ -3,11 +3,7 @@
 import time
 
 from harness import wait_until
-from harness.shards import list_shards
-
-MIN_COPY_COUNT = """
-    SELECT min(copy_count) FROM (
-        SELECT count(*) AS copy_count FROM mpp.shards WHERE state = 'synchronized' GROUP BY shard)"""
+from harness.shards import list_copy_counts, list_shards
 
 
 def test_node_that_pauses_repeatedly_is_evicted(start_cluster):
@@ -19,7 +15,7 @@ def test_node_that_pauses_repeatedly_is_evicted(start_cluster):
         with node.pause():
             time.sleep(2.5)
         time.sleep(1)
-        assert cluster.fetch_value(MIN_COPY_COUNT) >= 2
+        assert min(list_copy_counts(cluster)) >= 2
         return [shard for shard in list_shards(cluster, node) if shard >= 0]
 
     wait_until(lambda: not pause_and_list_shards(), timeout=120)
