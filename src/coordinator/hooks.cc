@@ -24,6 +24,7 @@
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/ddl/unlogged_tables.h"
 #include "coordinator/ddl/utility_statement.h"
+#include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/write_protection.h"
 #include "coordinator/derived/copy_ddl/copy_statements.h"
 #include "coordinator/failover/read_confirmation.h"
@@ -318,6 +319,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       end_transaction(event == XACT_EVENT_COMMIT);
       unregister_transaction_snapshots();
       reset_replay_wait();
+      signal_transaction_end(event == XACT_EVENT_COMMIT);
   }
 }
 

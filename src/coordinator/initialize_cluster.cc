@@ -16,7 +16,7 @@
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/start_positions.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived/worker/launcher.h"
 #include "postgres/resource_manager.h"
 #include "postgres/settings.h"
 
@@ -40,7 +40,7 @@ void initialize_cluster() {
   initialize_read_routing();
   initialize_snapshot_registry();
   initialize_retained_snapshots();
-  initialize_derived_activity();
+  initialize_derived_maintenance();
   initialize_transaction_waits();
   track_server_starts();
   register_dispatcher();

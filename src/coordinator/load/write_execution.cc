@@ -44,6 +44,8 @@ void count_changed_rows(Oid relation_oid, std::span<const uint64_t> row_counts) 
     status->trans->tuples_updated += get_count(RowAction::kUpdate);
     status->trans->tuples_deleted += get_count(RowAction::kDelete);
   }
+  // The counts schedule the advances of derived tables. An idle session would keep them for 10 s.
+  pgstat_force_next_flush();
 }
 
 }  // namespace

@@ -81,4 +81,13 @@ std::vector<std::pair<NodeIndex, ControlBody>> request_from_available_nodes(
   return replies;
 }
 
+uint64_t measure_retained_bytes(const DistributedSnapshot& snapshot) {
+  const GetRetainedBytes request{.snapshot = snapshot};
+  uint64_t byte_count = 0;
+  for (const auto& [index, reply] : request_from_available_nodes(request)) {
+    byte_count += std::get<GetRetainedBytesReply>(reply).byte_count;
+  }
+  return byte_count;
+}
+
 }  // namespace mpp

@@ -33,4 +33,7 @@ Datum return_rows(FunctionCallInfo call, absl::FunctionRef<void(RowWriter)> writ
 std::vector<std::pair<NodeIndex, ControlBody>> request_from_available_nodes(
     const ControlBody& request);
 
+// Returns the size of the row versions that `snapshot` retains on the available nodes.
+uint64_t measure_retained_bytes(const DistributedSnapshot& snapshot);
+
 }  // namespace mpp

@@ -63,7 +63,7 @@ void write_query_progress(RowWriter write_row) {
 }
 
 // The arguments are the `xmax` and the running transactions of a pg_snapshot.
-uint64_t measure_retained_bytes(FunctionCallInfo call) {
+uint64_t measure_snapshot_argument(FunctionCallInfo call) {
   GetRetainedBytes request{.snapshot = {.xmax = DatumGetUInt64(call->args[0].value)}};
   Datum* values = nullptr;
   int value_count = 0;
@@ -73,11 +73,7 @@ uint64_t measure_retained_bytes(FunctionCallInfo call) {
   });
   request.snapshot.running_gxids.assign(values, values + value_count);
   std::ranges::sort(request.snapshot.running_gxids);
-  uint64_t byte_count = 0;
-  for (const auto& [index, reply] : request_from_available_nodes(request)) {
-    byte_count += std::get<GetRetainedBytesReply>(reply).byte_count;
-  }
-  return byte_count;
+  return measure_retained_bytes(request.snapshot);
 }
 
 void write_live_snapshots(RowWriter write_row) {
@@ -126,7 +122,7 @@ Datum mpp_get_query_progress(PG_FUNCTION_ARGS) {
 PG_FUNCTION_INFO_V1(mpp_get_retained_bytes);
 Datum mpp_get_retained_bytes(PG_FUNCTION_ARGS) {
   if (mpp::get_node_role() != mpp::NodeRole::kCoordinator) PG_RETURN_NULL();
-  return UInt64GetDatum(mpp::call_cpp([&] { return mpp::measure_retained_bytes(fcinfo); }));
+  return UInt64GetDatum(mpp::call_cpp([&] { return mpp::measure_snapshot_argument(fcinfo); }));
 }
 
 PG_FUNCTION_INFO_V1(mpp_get_witnesses);

@@ -5,20 +5,32 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <optional>
 
 #include "postgres/server.h"
 
 namespace mpp {
 
+enum class BuilderTask : uint8_t {
+  kNone,
+  kRefresh,  // An advance, or else a build.
+  kFold,
+};
+
 struct DerivedActivity {
   uint64_t use_count = 0;
   // The inserted and deleted source rows since the base, when they were last counted.
   std::optional<uint64_t> pending_row_count;
-  // The rows that maintenance has inserted or deleted since the last ANALYZE.
-  uint64_t unanalyzed_row_count = 0;
   // The rows that advances have appended to a view since its last fold.
   uint64_t unfolded_row_count = 0;
+  // Set by the scheduler, and reset by the builder after the task.
+  BuilderTask builder_task = BuilderTask::kNone;
+  // Of a worker's last advance.
+  std::chrono::steady_clock::duration advance_duration{};
+  // Since the last advance or build. No worker starts a task before `retry_time`.
+  int failure_count = 0;
+  std::chrono::steady_clock::time_point retry_time;
 };
 
 DerivedActivity get_derived_activity(Oid object_oid);

@@ -1,6 +1,7 @@
 #include "coordinator/derived/catalog/state_rows.h"
 
 #include "common/serialization.h"
+#include "coordinator/derived/activity/worker_requests.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -96,6 +97,7 @@ std::shared_ptr<const DerivedDependencies> get_derived_dependencies() {
       dependencies->objects_by_source[source.table_oid].push_back(state.object_oid);
     }
   }
+  if (!dependencies->sources_by_object.empty()) note_derived_tables_exist();
   if (invalidation_count == initial_invalidation_count) cached_dependencies = dependencies;
   return dependencies;
 }
@@ -137,6 +139,7 @@ void write_state_row(const DerivedTable& table) {
       CatalogTupleUpdate(catalog.get(), &*old_row, tuple);
     } else {
       CatalogTupleInsert(catalog.get(), tuple);
+      note_derived_tables_exist();
       CacheInvalidateRelcache(catalog.get());
     }
     CommandCounterIncrement();

@@ -116,11 +116,11 @@ class CopyAdvance {
 
 }  // namespace
 
-uint64_t fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
+void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
   BoundQuery query;
   query.plan.root = make_source_scan(query, copy.sources.front(), copy.copy.source_columns,
                                      {.to_snapshot = base});
-  return insert_stored_rows(std::move(query), copy.storage_oid);
+  insert_stored_rows(std::move(query), copy.storage_oid);
 }
 
 uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base) {

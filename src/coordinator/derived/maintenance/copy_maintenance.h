@@ -1,16 +1,16 @@
 #pragma once
 
-// Writes the rows of a copy. Functions return the number of inserted and deleted rows, and throw
-// Error or PostgresError.
+// Writes the rows of a copy. Functions throw Error or PostgresError.
 
 #include "coordinator/derived/catalog/derived_table.h"
 
 namespace mpp {
 
 // Inserts the rows that the source has in `base`.
-uint64_t fill_copy(const DerivedTable& copy, const DistributedSnapshot& base);
+void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base);
 
-// Applies the changes of the source between copy.base and `new_base`.
+// Applies the changes of the source between copy.base and `new_base`. Returns the number of
+// inserted and deleted rows.
 uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base);
 
 }  // namespace mpp

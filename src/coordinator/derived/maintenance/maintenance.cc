@@ -7,6 +7,11 @@
 #include "coordinator/derived/maintenance/copy_maintenance.h"
 #include "coordinator/derived/maintenance/maintenance_scope.h"
 
+extern "C" {
+#include "catalog/pg_authid_d.h"
+#include "commands/vacuum.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -16,26 +21,19 @@ bool can_have_rows(const DerivedTable& table) {
                               [](const DerivedSource& source) { return source.members.empty(); });
 }
 
-// Returns false if only a build can make `table` usable.
-bool try_advance(DerivedTable table) {
-  // No partition is rewritten after the snapshot.
-  for (const DerivedSource& source : table.sources) inspect_source(source.table_oid);
-  const OpenRelation storage(table.storage_oid, RowExclusiveLock);
-  const MaintenanceScope scope(table.owner_oid);
-  if (const auto reason = find_unusable_reason(table, GetActiveSnapshot())) {
-    if (reason->needs_rebuild) return false;
-    throw_error(sqlstate::kObjectNotInPrerequisiteState, "cannot advance \"{}\": {}", table.name,
-                reason->text);
-  }
-  for (DerivedSource& source : table.sources) source = inspect_source(source.table_oid).source;
-  const uint64_t row_count = can_have_rows(table) ? advance_copy(table, scope.get_base()) : 0;
+// Autovacuum analyzes the table again after many changes. A copy uses its source's statistics.
+void analyze_storage_table(Oid storage_oid) {
+  const MaintenanceScope scope(BOOTSTRAP_SUPERUSERID);
+  VacuumParams parameters{.options = VACOPT_ANALYZE, .log_min_duration = -1};
+  call_postgres([&] { analyze_rel(storage_oid, nullptr, &parameters, NIL, true, nullptr); });
+}
+
+void record_base(Oid object_oid, uint64_t unfolded_row_count) {
   hit_fault_point("derived_before_base");
-  record_derived_base(table.object_oid, GetActiveSnapshot());
-  update_derived_activity(table.object_oid, [&](DerivedActivity& activity) {
-    activity.pending_row_count = 0;
-    activity.unanalyzed_row_count += row_count;
+  record_derived_base(object_oid, GetActiveSnapshot());
+  update_derived_activity(object_oid, [&](DerivedActivity& activity) {
+    activity = {activity.use_count, 0, unfolded_row_count, activity.builder_task};
   });
-  return true;
 }
 
 }  // namespace
@@ -43,19 +41,35 @@ bool try_advance(DerivedTable table) {
 void build_derived_table(Oid object_oid) {
   const DerivedTable table = reset_derived_table(object_oid);
   const MaintenanceScope scope(table.owner_oid);
-  const uint64_t row_count = can_have_rows(table) ? fill_copy(table, scope.get_base()) : 0;
-  hit_fault_point("derived_before_base");
-  record_derived_base(object_oid, GetActiveSnapshot());
-  update_derived_activity(object_oid, [&](DerivedActivity& activity) {
-    activity = {activity.use_count, 0, row_count};
-  });
+  if (can_have_rows(table)) fill_copy(table, scope.get_base());
+  record_base(object_oid, 0);
+  if (table.kind == DerivedKind::kView) analyze_storage_table(table.storage_oid);
+}
+
+std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
+  std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  if (!table) return std::nullopt;
+  // These locks precede the snapshot, so that it sees the storage of each table.
+  for (const DerivedSource& source : table->sources) inspect_source(source.table_oid);
+  const OpenRelation storage(table->storage_oid, RowExclusiveLock);
+  const MaintenanceScope scope(table->owner_oid);
+  if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
+    if (reason->needs_rebuild) return std::nullopt;
+    throw_error(sqlstate::kObjectNotInPrerequisiteState, "cannot advance \"{}\": {}", table->name,
+                reason->text);
+  }
+  for (DerivedSource& source : table->sources) source = inspect_source(source.table_oid).source;
+  const bool is_view = table->kind == DerivedKind::kView;
+  const uint64_t row_count = can_have_rows(*table) ? advance_copy(*table, scope.get_base()) : 0;
+  record_base(object_oid,
+              is_view ? get_derived_activity(object_oid).unfolded_row_count + row_count : 0);
+  return row_count;
 }
 
 void advance_derived_table(Oid object_oid) {
-  const std::optional<DerivedTable> table = lock_derived_table(object_oid);
-  if (!table || !try_advance(*table)) build_derived_table(object_oid);
+  if (!try_advance_derived_table(object_oid)) build_derived_table(object_oid);
 }
 
-void fold_derived_table(Oid /*object_oid*/) {}
+void fold_derived_table(Oid /*object_oid*/, FoldExtent /*extent*/) {}
 
 }  // namespace mpp

@@ -4,6 +4,8 @@
 // the table against other maintenance, runs as its owner, and blocks no writer of its sources. None
 // checks a privilege of the current user. All throw Error or PostgresError.
 
+#include <optional>
+
 #include "postgres/server.h"
 
 namespace mpp {
@@ -11,11 +13,15 @@ namespace mpp {
 // Replaces all stored rows, and makes the table valid.
 void build_derived_table(Oid object_oid);
 
-// Applies the committed changes since the base, and replaces the base. Builds the table if its
-// sources lack that history.
+// Applies the committed changes since the base, and replaces the base. Returns the number of
+// inserted and deleted rows, or nullopt without a change if the table needs a build.
+std::optional<uint64_t> try_advance_derived_table(Oid object_oid);
+// Advances the table, or else builds it.
 void advance_derived_table(Oid object_oid);
 
+enum class FoldExtent : uint8_t { kAllGroups, kFragmentedRanges };
+
 // Replaces the partial rows of each group of a view by their sum. Does nothing for a copy.
-void fold_derived_table(Oid object_oid);
+void fold_derived_table(Oid object_oid, FoldExtent extent);
 
 }  // namespace mpp

@@ -61,10 +61,6 @@ uint64_t run_write_plan(QueryPlan plan, RowAction action) {
     if (!execution.make_progress(check_report)) wait_for_messages();
   }
   execution.flush_buffered_rows();
-  call_postgres([] {
-    CommandCounterIncrement();
-    UpdateActiveSnapshotCommandId();
-  });
   return execution.get_row_count(action);
 }
 

@@ -23,7 +23,7 @@ PlanNode make_storage_scan(BoundQuery& query, Oid storage_oid);
 
 std::vector<std::vector<Value>> fetch_query_rows(BoundQuery query);
 
-// Both return the number of rows, and make their change visible to the active snapshot.
+// Both return the number of rows. The active snapshot does not see their changes.
 
 // `query` emits the columns of the storage table.
 uint64_t insert_stored_rows(BoundQuery query, Oid storage_oid);

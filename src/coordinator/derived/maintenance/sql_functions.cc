@@ -91,7 +91,7 @@ Datum mpp_advance_view(PG_FUNCTION_ARGS) {
 PG_FUNCTION_INFO_V1(mpp_fold_view);
 Datum mpp_fold_view(PG_FUNCTION_ARGS) {
   const Oid object_oid = mpp::check_maintained_table(fcinfo, "mpp.fold_view()");
-  mpp::call_cpp([&] { mpp::fold_derived_table(object_oid); });
+  mpp::call_cpp([&] { mpp::fold_derived_table(object_oid, mpp::FoldExtent::kAllGroups); });
   PG_RETURN_VOID();
 }
 

@@ -1,0 +1,53 @@
+#pragma once
+
+// The shared memory through which sessions and workers signal the maintenance launcher. Functions
+// do not throw.
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "postgres/server.h"
+
+namespace mpp {
+
+enum class WorkerKind : uint8_t {
+  kScheduler,  // Decides what is due, and runs the short advances.
+  kBuilder,    // Runs builds, folds and slow advances.
+};
+
+struct WorkerId {
+  Oid database_oid = InvalidOid;
+  WorkerKind kind = WorkerKind::kScheduler;
+
+  auto operator<=>(const WorkerId&) const = default;
+};
+
+struct LauncherState {
+  // Increases after a commit in any database has become visible; see note_idle_transaction().
+  std::atomic<uint64_t> commit_count = 0;
+  // PostgreSQL's ProcNumber of the launcher, or -1.
+  std::atomic<int> process_number = -1;
+  // A worker could not start because of max_worker_processes.
+  std::atomic<bool> is_worker_slot_needed = false;
+  // Encoded WorkerIds; 0 is a free element.
+  std::array<std::atomic<uint64_t>, 256> requests{};
+};
+
+LauncherState& get_launcher_state();
+
+// The launcher starts that worker of the current database, after the running one has exited.
+void request_worker(WorkerKind kind);
+std::vector<WorkerId> take_worker_requests();
+
+// Requests the scheduler at the end of the transaction.
+void note_derived_tables_exist();
+// The current transaction replaces no distributed row, so its commit makes no base obsolete.
+void note_idle_transaction();
+// Called after the outcome of each transaction has become visible.
+void signal_transaction_end(bool is_committed);
+
+// Called from _PG_init.
+void initialize_worker_requests();
+
+}  // namespace mpp

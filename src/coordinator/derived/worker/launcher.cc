@@ -1,0 +1,178 @@
+// Starts the requested maintenance workers, and makes them yield to waiting statements.
+
+#include "coordinator/derived/worker/launcher.h"
+
+#include <csignal>
+#include <map>
+
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived/activity/worker_requests.h"
+#include "coordinator/derived/worker/maintenance_tasks.h"
+#include "coordinator/derived/worker/worker_process.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "access/heapam.h"
+#include "access/htup_details.h"
+#include "access/tableam.h"
+#include "catalog/pg_database.h"
+#include "storage/ipc.h"
+#include "storage/lmgr.h"
+#include "storage/proc.h"
+#include "utils/array.h"
+#include "utils/fmgrprotos.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kMinStartInterval{1};
+
+struct Worker {
+  BackgroundWorkerHandle* handle = nullptr;
+  bool is_requested = false;
+  Clock::time_point start_time;
+};
+
+std::map<WorkerId, Worker> workers;
+
+// The next launcher would not know these workers.
+void stop_workers(int /*exit_code*/, Datum /*argument*/) {
+  get_launcher_state().process_number = -1;
+  for (const auto& [id, worker] : workers) {
+    if (worker.handle != nullptr) TerminateBackgroundWorker(worker.handle);
+  }
+}
+
+// C-style code. The catalog caches need a database.
+List* list_valid_databases() {
+  List* database_oids = NIL;
+  Relation catalog = table_open(DatabaseRelationId, AccessShareLock);
+  TableScanDesc scan = table_beginscan_catalog(catalog, 0, nullptr);
+  while (HeapTuple tuple = heap_getnext(scan, ForwardScanDirection)) {
+    auto* database = static_cast<Form_pg_database>(GETSTRUCT(tuple));
+    if (!database_is_invalid_form(database))
+      database_oids = lappend_oid(database_oids, database->oid);
+  }
+  table_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return database_oids;
+}
+
+// C-style code. A statement that drops, renames, moves or copies a database locks it, and then
+// waits up to 5 s for its sessions to exit.
+bool is_database_locked(Oid database_oid) {
+  return !ConditionalLockSharedObject(DatabaseRelationId, database_oid, 0, RowExclusiveLock);
+}
+
+// C-style code.
+bool blocks_relation_lock(pid_t worker_pid) {
+  for (const PGPROC& process : std::span(ProcGlobal->allProcs, MaxBackends)) {
+    if (process.wait_event_info != (PG_WAIT_LOCK | LOCKTAG_RELATION)) continue;
+    ArrayType* array =
+        DatumGetArrayTypeP(DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(process.pid)));
+    const std::span pids(reinterpret_cast<const int32*>(ARR_DATA_PTR(array)),
+                         ArrayGetNItems(ARR_NDIM(array), ARR_DIMS(array)));
+    if (std::ranges::count(pids, worker_pid) > 0) return true;
+  }
+  return false;
+}
+
+// C-style code. Returns false if max_worker_processes is exhausted.
+bool start_worker(WorkerId id, Worker& worker) {
+  BackgroundWorker description =
+      id.kind == WorkerKind::kScheduler
+          ? describe_worker("pg_mpp view scheduler", "mpp_view_scheduler_main")
+          : describe_worker("pg_mpp view builder", "mpp_view_builder_main");
+  description.bgw_main_arg = ObjectIdGetDatum(id.database_oid);
+  description.bgw_notify_pid = MyProcPid;
+  MemoryContext previous_context = MemoryContextSwitchTo(TopMemoryContext);
+  worker.is_requested = !RegisterDynamicBackgroundWorker(&description, &worker.handle);
+  MemoryContextSwitchTo(previous_context);
+  if (!worker.is_requested) worker.start_time = Clock::now();
+  return !worker.is_requested;
+}
+
+// C-style code.
+void supervise_worker(WorkerId id, Worker& worker) {
+  pid_t pid = 0;
+  const BgwHandleStatus status = GetBackgroundWorkerPid(worker.handle, &pid);
+  if (status == BGWH_STOPPED) {
+    pfree(std::exchange(worker.handle, nullptr));
+  } else if (is_database_locked(id.database_oid)) {
+    TerminateBackgroundWorker(worker.handle);
+    worker.is_requested = true;
+  } else if (status == BGWH_STARTED && blocks_relation_lock(pid)) {
+    kill(pid, SIGINT);
+  }
+}
+
+void supervise_workers() {
+  const List* database_oids = call_postgres(list_valid_databases);
+  remove_derived_activity(
+      [&](Oid database_oid, Oid) { return !list_member_oid(database_oids, database_oid); });
+  // The worker that has waited longest gets the next free slot.
+  std::multimap<Clock::time_point, WorkerId> due_workers;
+  for (auto& [id, worker] : workers) {
+    if (worker.handle != nullptr) call_postgres([&] { supervise_worker(id, worker); });
+    worker.is_requested &= list_member_oid(database_oids, id.database_oid);
+    if (worker.handle == nullptr && worker.is_requested &&
+        Clock::now() >= worker.start_time + kMinStartInterval &&
+        !call_postgres([&] { return is_database_locked(id.database_oid); }))
+      due_workers.emplace(worker.start_time, id);
+  }
+  get_launcher_state().is_worker_slot_needed = !std::ranges::all_of(due_workers, [&](auto& due) {
+    return call_postgres([&] { return start_worker(due.second, workers.at(due.second)); });
+  });
+  std::erase_if(workers, [](const auto& entry) {
+    return entry.second.handle == nullptr && !entry.second.is_requested;
+  });
+}
+
+void run_launcher() {
+  const auto request_workers_for_bases = [&] {
+    const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
+    for (const SnapshotEntry& entry : *entries) {
+      if (entry.key.kind == SnapshotKind::kDerivedBase)
+        workers[{entry.key.database_oid}].is_requested = true;
+    }
+  };
+  while (get_shared_state().dispatcher_start_count == 0 ||
+         try_transaction("", request_workers_for_bases))
+    wait_for_work(kMaintenancePollInterval);
+  get_launcher_state().process_number = MyProcNumber;
+  while (true) {
+    for (const WorkerId id : take_worker_requests()) workers[id].is_requested = true;
+    if (workers.empty()) {
+      wait_for_work(std::nullopt);
+      continue;
+    }
+    if (const auto error = try_transaction("", supervise_workers))
+      elog(LOG, "could not supervise the view maintenance workers: %s", error->message.c_str());
+    wait_for_work(kMaintenancePollInterval);
+  }
+}
+
+}  // namespace
+
+void initialize_derived_maintenance() {
+  define_maintenance_settings();
+  initialize_derived_activity();
+  initialize_worker_requests();
+  BackgroundWorker launcher = describe_worker("pg_mpp view launcher", "mpp_view_launcher_main");
+  launcher.bgw_restart_time = 1;
+  RegisterBackgroundWorker(&launcher);
+}
+
+}  // namespace mpp
+
+extern "C" PGDLLEXPORT void mpp_view_launcher_main(Datum /*argument*/) {
+  mpp::connect_worker(InvalidOid, "0");
+  before_shmem_exit(mpp::stop_workers, 0);
+  mpp::call_cpp(mpp::run_launcher);
+}

@@ -1,0 +1,40 @@
+#pragma once
+
+// Runs the maintenance of one derived table in a worker, and handles its failure.
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "coordinator/derived/catalog/derived_table.h"
+
+namespace mpp {
+
+struct MaintenanceSettings {
+  bool is_enabled = true;
+  int advance_row_count = 4000;
+  int advance_interval_milliseconds = 10'000;
+  // Negative if there is no limit.
+  int retention_limit_kilobytes = 10 << 20;
+};
+
+const MaintenanceSettings& get_maintenance_settings();
+void define_maintenance_settings();
+
+// These two fail instead of waiting for DDL or for other maintenance, which would delay all other
+// tables. They throw Error or PostgresError.
+bool try_lock_sources(const DerivedTable& table);
+std::optional<DerivedTable> try_lock_derived_table(Oid object_oid);
+
+// As try_advance_derived_table(), as the only work of its transaction. Records the duration.
+bool try_advance_in_worker(Oid object_oid);
+
+// Runs a transaction. Returns the derived tables in ascending order, or nullopt after an error.
+std::optional<std::vector<Oid>> try_list_derived_oids();
+
+// Runs `task` in a transaction, and returns whether it has committed. A failure sets
+// DerivedActivity::retry_time, and is stored as last_error unless its cause is transient.
+bool run_maintenance_task(const char* action, Oid object_oid, absl::FunctionRef<void()> task);
+
+}  // namespace mpp
