@@ -1,5 +1,7 @@
 #include "execution/scan/scan_difference.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 
 #include "common/hash.h"
@@ -18,7 +20,7 @@ std::vector<uint64_t> hash_rows(std::span<const Vector> columns) {
 
 template <typename T>
 std::vector<T> sort_distinct_values(std::vector<T> values) {
-  std::ranges::sort(values);
+  hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
   values.erase(std::ranges::unique(values).begin(), values.end());
   return values;
 }
@@ -90,16 +92,19 @@ void DifferenceRows::store_inserted_rows(const ScanOperator& scan, const Batch& 
 
 void DifferenceRows::index_deleted_rows() {
   const std::vector<Vector>& columns = deleted_identities_.columns;
+  const auto column = std::ranges::max_element(columns, {}, count_filter_keys);
+  candidate_filter_ = {.column_indexes = {identity_indexes_[column - columns.begin()]},
+                       .key_filter = KeyFilter::create({&*column, 1})};
+  if (candidate_filter_.key_filter->get_integer_predicate() != nullptr) {
+    const int64_t* values = column->get_values<int64_t>();
+    deleted_integers_ = sort_distinct_values(std::vector(values, values + column->row_count));
+  }
+  are_candidates_deleted_ = columns.size() == 1 && candidate_filter_.key_filter->is_exact();
+  if (are_candidates_deleted_) return;
   for (const uint64_t hash : hash_rows(columns)) {
     deleted_hashes_.emplace_back(hash, deleted_hashes_.size());
   }
   std::ranges::sort(deleted_hashes_);
-  const auto column = std::ranges::max_element(columns, {}, count_filter_keys);
-  candidate_filter_ = {.column_indexes = {identity_indexes_[column - columns.begin()]},
-                       .key_filter = KeyFilter::create({&*column, 1})};
-  if (candidate_filter_.key_filter->get_integer_predicate() == nullptr) return;
-  const int64_t* values = column->get_values<int64_t>();
-  deleted_integers_ = sort_distinct_values(std::vector(values, values + column->row_count));
 }
 
 std::shared_ptr<const TableSnapshot> DifferenceRows::add_inserted_rows(
@@ -159,6 +164,10 @@ bool DeletedRowFilter::try_compare_integers(SegmentCursor& cursor, uint32_t grou
 void DeletedRowFilter::remove_deleted_candidates(SegmentCursor& cursor, uint32_t group_index,
                                                  RowSelection& selection) {
   if (candidates_.is_empty()) return;
+  if (difference_.are_candidates_deleted_) {
+    for (const uint32_t row : candidates_.get_row_indexes()) selection.remove_rows(row, row + 1);
+    return selection.finish_update();
+  }
   Batch identities{.row_count = candidates_.get_row_count()};
   for (const size_t index : difference_.identity_indexes_) {
     ColumnCollector collector(cursor.get_column(index).schema.type.id, identities.row_count);

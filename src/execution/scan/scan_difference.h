@@ -34,10 +34,12 @@ class DifferenceRows {
   // Indexes in ScanOperator::columns.
   std::vector<size_t> identity_indexes_;
   Batch deleted_identities_;
-  // The hash and the index of each of those rows, ascending.
+  // The hash and the index of each of those rows, ascending; empty if `are_candidates_deleted_`.
   std::vector<std::pair<uint64_t, uint32_t>> deleted_hashes_;
   // Passes at least the deleted rows. It tests the identity column with the most distinct values.
   FilterDefinition candidate_filter_;
+  // Whether it passes no other rows.
+  bool are_candidates_deleted_ = false;
   // The distinct deleted values of that column, ascending; empty unless they are plain integers.
   std::vector<int64_t> deleted_integers_;
 };
