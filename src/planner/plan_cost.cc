@@ -6,14 +6,17 @@
 #include "planner/node_placeholders.h"
 #include "planner/predicates.h"
 #include "planner/scan_distribution.h"
+#include "storage/encoding/row_selection.h"
 
 namespace mpp {
 namespace {
 
 // For each row: a filter on packed integers or dictionary codes, any other filter, and decoding.
-constexpr double kPackedFilterCost = 0.3;
+constexpr double kPackedFilterCost = 0.6;
 constexpr double kDecodedFilterCost = 7;
 constexpr double kDecodedColumnCost = 1;
+// Decoding the first value of a column in a row group, which misses the processor's caches.
+constexpr double kSparseValueCost = 1000;
 // A scan reads at least one row group of each sorted segment.
 constexpr double kMinReadFraction = 0.01;
 constexpr double kAggregatedRowCost = 4;
@@ -225,8 +228,9 @@ ScanEstimate estimate_scan(const ScanOperator& scan, const ScanLayout& layout,
     }
     estimate.cost = std::min(estimate.cost, kKeyLookupCost * key_count);
   }
-  estimate.cost +=
-      kDecodedColumnCost * estimate.row_count * static_cast<double>(scan.columns.size());
+  const double group_count = std::min(estimate.row_count, read_count / kRowGroupRowCount);
+  estimate.cost += (kDecodedColumnCost * estimate.row_count + kSparseValueCost * group_count) *
+                   static_cast<double>(scan.columns.size());
   return estimate;
 }
 

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "common/serialization.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
@@ -231,6 +232,14 @@ class PostgresSelectivityEstimator final : public SelectivityEstimator {
   double estimate_comparison(uint32_t table_index, ColumnNumber column, Comparison comparison,
                              const Expression& value) override {
     if (!infos_[table_index].column_statistics.contains(column)) return -1;
+    const auto [entry, is_new] =
+        estimates_.try_emplace({table_index, column, comparison, serialize(value.value)});
+    if (is_new) entry->second = estimate_in_table(table_index, column, comparison, value);
+    return entry->second;
+  }
+
+  double estimate_in_table(uint32_t table_index, ColumnNumber column, Comparison comparison,
+                           const Expression& value) {
     const BoundTable& table = tables_[table_index];
     double total = estimate_in_relation(table_index, table.relation_oid, column, comparison, value);
     if (total < 0) return total;
@@ -315,6 +324,8 @@ class PostgresSelectivityEstimator final : public SelectivityEstimator {
  private:
   const std::vector<BoundTable>& tables_;
   const std::vector<TableInfo>& infos_;
+  // The optimizer repeats its questions for each plan that it compares.
+  std::map<std::tuple<uint32_t, ColumnNumber, Comparison, std::string>, double> estimates_;
 };
 
 }  // namespace
