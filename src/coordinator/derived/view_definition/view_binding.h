@@ -1,0 +1,47 @@
+#pragma once
+
+// Adds the rows of an incremental view to a plan. The caller has locked the view, its storage table
+// and its sources. No function checks a privilege. All throw Error or PostgresError.
+
+#include <memory>
+
+#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/query/binder/bound_query.h"
+#include "planner/derived/definition/change_terms.h"
+
+namespace mpp {
+
+// Cached: the pointer stays the same until the definition may have changed.
+std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid);
+
+// Each call adds new columns to `plan`, and one entry per scan to `tables`. The rows are ungrouped;
+// see merge_signed_rows().
+class ViewBinder {
+ public:
+  // Without a `target`, the sources are read with the statement's snapshot and own writes.
+  ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
+             std::optional<DistributedSnapshot> target = std::nullopt);
+
+  // For a build: the sources' rows in the target.
+  SignedRows bind_target_rows();
+  // For an advance: the changes from the base to the target. After kStoredExtremeDeleted, the view
+  // must be built again. The tables `unchanged_oids` get no join; if one of them has changed in a
+  // column that the view reads, the plan raises kViewSourceChanged.
+  SignedRows bind_changes(std::span<const Oid> unchanged_oids = {});
+  // A plain scan of the storage table.
+  SignedRows bind_stored_rows();
+  // For a reader: an append of the stored rows and the change terms.
+  SignedRows bind_current_rows(std::span<const Oid> unchanged_oids = {});
+
+ private:
+  std::vector<SignedRows> bind_change_terms(std::span<const Oid> unchanged_oids);
+  SignedRows scan_source(const ViewSource& source, SourceVersions versions);
+
+  QueryPlan& plan_;
+  std::vector<BoundTable>& tables_;
+  const DerivedTable& view_;
+  const std::optional<DistributedSnapshot> target_;
+  const std::shared_ptr<const ViewDefinition> definition_;
+};
+
+}  // namespace mpp
