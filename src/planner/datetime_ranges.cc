@@ -24,15 +24,6 @@ std::optional<int64_t> get_microseconds(const Expression& constant) {
   return static_cast<int64_t>(time);
 }
 
-// Returns the least value of `type_id` that is not before `local_time`. Near a change of the zone's
-// offset, local times and instants have different orders, and the result is nullopt.
-std::optional<int64_t> find_lower_bound(int64_t local_time, TypeId type_id, const TimeZone& zone) {
-  if (type_id == TypeId::kDate) return -divide_down(-local_time, kMicrosecondsPerDay);
-  if (type_id == TypeId::kTimestamp) return local_time;
-  const auto instant = static_cast<int64_t>(zone.convert_to_utc(local_time));
-  return zone.has_constant_offset(instant) ? std::optional(instant) : std::nullopt;
-}
-
 // The values of `operand` in [begin, end) are those that count as equal to the constant.
 std::vector<Expression> compare_with_range(Comparison comparison, const Expression& operand,
                                            std::optional<int64_t> begin,
@@ -93,6 +84,13 @@ std::vector<Expression> convert_mixed_comparison(const Expression& call, Compari
 }
 
 }  // namespace
+
+std::optional<int64_t> find_lower_bound(int64_t local_time, TypeId type_id, const TimeZone& zone) {
+  if (type_id == TypeId::kDate) return -divide_down(-local_time, kMicrosecondsPerDay);
+  if (type_id == TypeId::kTimestamp) return local_time;
+  const auto instant = static_cast<int64_t>(zone.convert_to_utc(local_time));
+  return zone.has_constant_offset(instant) ? std::optional(instant) : std::nullopt;
+}
 
 std::vector<Expression> convert_datetime_comparison(const Expression& filter) {
   if (filter.arguments.size() != 2 || !std::ranges::all_of(filter.arguments, is_datetime))

@@ -38,6 +38,11 @@ Expression make_coalesce(Expression first, Expression second) {
   return make_moved_operation(ExpressionKind::kCoalesce, type, first, second);
 }
 
+Expression make_numeric_cast(Expression value) {
+  if (value.type.id == TypeId::kNumeric) return value;
+  return make_function("int8_numeric", kNumericType, {std::move(value)});
+}
+
 Expression make_conditional(Expression condition, Expression result,
                             std::optional<Expression> otherwise) {
   const Type type{result.type.id, -1, result.type.postgres_oid};

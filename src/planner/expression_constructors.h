@@ -24,6 +24,8 @@ Expression make_not(Expression argument);
 Expression make_is_null(Expression argument);
 Expression make_and(std::vector<Expression> conjuncts);
 Expression make_coalesce(Expression first, Expression second);
+// `value` is an integer or a numeric.
+Expression make_numeric_cast(Expression value);
 // CASE WHEN `condition` THEN `result` ELSE `otherwise` END; the default is NULL.
 Expression make_conditional(Expression condition, Expression result,
                             std::optional<Expression> otherwise = std::nullopt);

@@ -92,18 +92,6 @@ bool is_descending_count(const SortKey& key, const AggregateOperator& grouping) 
          });
 }
 
-// Gives all columns that `node` and its descendants define new ids, and returns those.
-ColumnMap renumber_columns(QueryPlan& plan, PlanNode& node) {
-  ColumnMap columns;
-  visit_plan(node, [&](PlanNode& part) {
-    for (const ColumnId column_id : get_defined_columns(part.operation)) {
-      columns[column_id] = plan.add_column(plan.column_types[column_id]);
-    }
-  });
-  rename_columns(node, columns);
-  return columns;
-}
-
 class GroupPruning {
  public:
   GroupPruning(QueryPlan& plan, const OptimizerInput& input, GroupedScan grouped, int64_t row_limit)

@@ -71,6 +71,9 @@ struct OptimizerOptions {
   bool is_only_explained = false;
   // The caller starts again without copies and views after kSnapshotTooOld or an evaluation error.
   bool may_read_derived_tables = false;
+  // Set after kViewSourceChanged, and after kStoredExtremeDeleted; see change_terms.h.
+  bool joins_dimension_changes = false;
+  bool avoids_views = false;
 };
 
 struct OptimizerInput {

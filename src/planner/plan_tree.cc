@@ -107,6 +107,17 @@ ColumnId define_column(QueryPlan& plan, Expression expression,
   return column_id;
 }
 
+ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
+                              Type type) {
+  for (const Aggregate& other : grouping.aggregates) {
+    aggregate.column_id = other.column_id;
+    if (aggregate == other) return other.column_id;
+  }
+  aggregate.column_id = plan.add_column(type);
+  grouping.aggregates.push_back(aggregate);
+  return aggregate.column_id;
+}
+
 Expression make_column(const QueryPlan& plan, ColumnId column_id) {
   return make_column(column_id, plan.column_types[column_id]);
 }
@@ -278,6 +289,17 @@ void rename_columns(Expression& expression, const ColumnMap& columns) {
   visit_expression(expression, [&](Expression& part) {
     if (part.kind == ExpressionKind::kColumn) rename_column(part.column_id, columns);
   });
+}
+
+ColumnMap renumber_columns(QueryPlan& plan, PlanNode& node) {
+  ColumnMap columns;
+  visit_plan(node, [&](PlanNode& part) {
+    for (const ColumnId column_id : get_defined_columns(part.operation)) {
+      columns[column_id] = plan.add_column(plan.column_types[column_id]);
+    }
+  });
+  rename_columns(node, columns);
+  return columns;
 }
 
 std::vector<ColumnId> list_available_columns(const PlanNode& node) {

@@ -52,6 +52,9 @@ PlanNode add_projection(PlanNode child, std::vector<NamedExpression> expressions
 // Returns the column that holds `expression`, which is added to `projection` unless it is one.
 ColumnId define_column(QueryPlan& plan, Expression expression,
                        std::vector<NamedExpression>& projection);
+// Returns the column of `aggregate`, after adding it to `grouping` unless that has an equal one.
+ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
+                              Type type);
 Expression make_column(const QueryPlan& plan, ColumnId column_id);
 
 // Calls `visit` for `node` and its descendants, children first.
@@ -96,6 +99,8 @@ void substitute_columns(Expression& expression, const ColumnDefinitions& definit
 void rename_columns(PlanNode& node, const ColumnMap& columns);
 void rename_columns(Expression& expression, const ColumnMap& columns);
 void rename_column(ColumnId& column_id, const ColumnMap& columns);
+// Gives all columns that `node` and its descendants define new ids, and returns those.
+ColumnMap renumber_columns(QueryPlan& plan, PlanNode& node);
 
 // Returns the value of `column_id` if a projection near the top of `node` defines it as a constant.
 const Value* find_constant(PlanNode& node, ColumnId column_id);

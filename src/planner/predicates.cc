@@ -147,6 +147,10 @@ bool is_movable_filter(const Expression& filter) {
   });
 }
 
+bool is_call(const Expression& expression, std::initializer_list<std::string_view> names) {
+  return expression.kind == kFunction && contains(names, expression.text);
+}
+
 bool is_never_true(const Expression& filter) {
   return filter.kind == kConstant && filter.value != Value(int64_t{1});
 }

@@ -16,6 +16,8 @@ std::vector<Expression> split_conjuncts(std::vector<Expression> filters);
 // Returns whether `filter` neither raises an error nor passes a row's values to PostgreSQL, so that
 // it may run on any row.
 bool is_movable_filter(const Expression& filter);
+// Returns whether `expression` is a kFunction with one of `names`.
+bool is_call(const Expression& expression, std::initializer_list<std::string_view> names);
 bool is_never_true(const Expression& filter);
 // Returns whether `filter` compares its first argument, a column, with constants.
 bool is_constant_comparison(const Expression& filter);

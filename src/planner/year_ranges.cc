@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "execution/expression/calendar.h"
+#include "planner/predicates.h"
 
 namespace mpp {
 namespace {
@@ -23,11 +24,6 @@ std::optional<int64_t> get_year(const Value& value) {
     year = static_cast<int64_t>(*number);
   }
   return year >= 1 && year <= kMaxYear ? std::optional(year) : std::nullopt;
-}
-
-bool is_call(const Expression& expression, std::initializer_list<std::string_view> names) {
-  return expression.kind == ExpressionKind::kFunction &&
-         std::ranges::find(names, expression.text) != names.end();
 }
 
 bool is_integer_cast(const Expression& operand) {
@@ -74,6 +70,8 @@ std::vector<Expression> make_year_range(const Expression& filter) {
   }
 }
 
+}  // namespace
+
 Expression make_is_infinite(const Expression& column) {
   const bool is_date = column.type.id == TypeId::kDate;
   return make_operation(
@@ -81,8 +79,6 @@ Expression make_is_infinite(const Expression& column) {
       {column, make_constant(is_date ? int64_t{INT32_MIN} : INT64_MIN, column.type),
        make_constant(is_date ? int64_t{INT32_MAX} : INT64_MAX, column.type)});
 }
-
-}  // namespace
 
 std::vector<Expression> convert_year_comparison(const Expression& filter) {
   std::vector<Expression> bounds = make_year_range(filter);

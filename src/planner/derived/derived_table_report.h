@@ -15,6 +15,8 @@ struct DerivedTableReport {
   std::set<DerivedTableId> used_ids;
   // Has none of `used_ids`.
   std::map<DerivedTableId, std::string> rejection_reasons;
+  // One of `used_ids` is a view.
+  bool has_matched_view = false;
 
   void record_use(DerivedTableId id) {
     used_ids.insert(id);

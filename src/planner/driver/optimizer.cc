@@ -6,6 +6,7 @@
 #include "planner/coordinator_reduction.h"
 #include "planner/derived/copies/copy_attachment.h"
 #include "planner/derived/copies/copy_choice.h"
+#include "planner/derived/matching/view_matching.h"
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
@@ -58,11 +59,16 @@ PlanNode restore_output_columns(const QueryPlan& plan, PlanNode root,
 }
 
 // Applies the logical rewrites. Returns the columns that are now equivalent to the root's output.
-std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const OptimizerInput& input) {
+std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, OptimizerInput& input,
+                                   const DerivedCandidates& candidates,
+                                   DerivedTableReport& report) {
   std::vector<ColumnId> columns = root.output_columns;
   lower_aggregates(plan, root);
   columns = remove_column_aliases(root, std::move(columns));
   root = push_down_filters(plan, std::move(root));
+  if (match_views(plan, root, input, candidates, report)) {
+    columns = remove_column_aliases(root, std::move(columns));
+  }
   aggregate_below_coordinator(plan, root);
   aggregate_before_joins(plan, root, input);
   return columns;
@@ -85,13 +91,14 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input, const DerivedCandi
                         DerivedTableReport& report) {
   plan.node_count = input.node_count;
   const std::vector<ColumnId> expected_columns = plan.root.output_columns;
-  const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input);
+  const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input, candidates, report);
   // The binder's shared plans scan only earlier ones.
   for (auto index = static_cast<uint32_t>(plan.shared_plans.size()); index-- > 0;) {
     restrict_shared_plan(plan, index);
     SharedPlan& shared = plan.shared_plans[index];
     const std::vector<ColumnId> shared_columns = shared.root.output_columns;
-    const std::vector<ColumnId> equivalents = rewrite_tree(plan, shared.root, input);
+    const std::vector<ColumnId> equivalents =
+        rewrite_tree(plan, shared.root, input, candidates, report);
     shared.root.output_columns = equivalents;
     shared.root = restore_output_columns(plan, std::move(shared.root), shared_columns, equivalents);
   }

@@ -58,17 +58,6 @@ ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expressi
   return column_id;
 }
 
-ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
-                              Type type) {
-  for (const Aggregate& other : grouping.aggregates) {
-    aggregate.column_id = other.column_id;
-    if (aggregate == other) return other.column_id;
-  }
-  aggregate.column_id = plan.add_column(type);
-  grouping.aggregates.push_back(aggregate);
-  return aggregate.column_id;
-}
-
 Expression add_ranking(QueryPlan& plan, PlanNode& node, WindowFunctionKind kind,
                        std::vector<ColumnId> partition_keys, std::vector<SortKey> order_keys) {
   const ColumnId rank = plan.add_column(kInt64Type);

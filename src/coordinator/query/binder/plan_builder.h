@@ -28,10 +28,6 @@ bool is_self_contained(PlanNode& node);
 // Returns the column that holds `expression`, after adding a projection to `node` if needed.
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression);
 
-// Returns the column of `aggregate`, after adding it to `grouping` unless that has an equal one.
-ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
-                              Type type);
-
 // Adds a ranking function to `node`, and returns its value.
 Expression add_ranking(QueryPlan& plan, PlanNode& node, WindowFunctionKind kind,
                        std::vector<ColumnId> partition_keys, std::vector<SortKey> order_keys);

@@ -13,6 +13,7 @@
 #include "coordinator/query/shared_broadcast_history.h"
 #include "execution/expression/statistics_kernels.h"
 #include "planner/cached_broadcasts.h"
+#include "planner/derived/definition/change_terms.h"
 #include "planner/exchange_limits.h"
 #include "planner/group_pruning.h"
 #include "planner/plan_tree.h"
@@ -33,7 +34,10 @@ bool reads_cte(Node* tree) {
   });
 }
 
-RestartRisk find_restart_risk(QueryPlan& plan, bool reads_derived_tables) {
+RestartRisk find_restart_risk(QueryPlan& plan, const DerivedTableReport& report) {
+  // One node may finish its groups before the change term of another fails.
+  if (report.has_matched_view) return RestartRisk::kAfterAnyRow;
+  const bool reads_derived_tables = !report.used_ids.empty();
   if (reads_derived_tables && has_streaming_append(plan.root)) return RestartRisk::kAfterAnyRow;
   if (!reads_derived_tables && !has_row_limits(plan) && !has_pruned_groups(plan) &&
       list_cached_broadcasts(plan).empty())
@@ -115,7 +119,7 @@ void ScanPlanner::optimize_plan() {
   bound_.has_security_barrier_view |=
       call_postgres([&] { return has_row_barrier(scan_.get_executor()); });
   optimize_bound_query(bound_, scan_.get_executor().es_snapshot, options_);
-  restart_risk_ = find_restart_risk(bound_.plan, reads_derived_tables());
+  restart_risk_ = find_restart_risk(bound_.plan, bound_.derived_tables);
   // The filters of a plain table scan run in PostgreSQL's order.
   is_speculative_ =
       scan_.has_query() && (bound_.has_value_order || scan_.get_repetition_filters() != NIL ||
@@ -159,6 +163,9 @@ bool ScanPlanner::avoid_plan_failure(const std::string& code) {
     return !std::exchange(options_.avoids_relayed_differences, true) ||
            !std::exchange(avoids_derived_tables_, true);
   }
+  if (code == sqlstate::kViewSourceChanged)
+    return !std::exchange(options_.joins_dimension_changes, true);
+  if (code == sqlstate::kStoredExtremeDeleted) return !std::exchange(options_.avoids_views, true);
   if (code == sqlstate::kGroupPruningFailed) {
     return !std::exchange(options_.avoids_group_pruning, true);
   }

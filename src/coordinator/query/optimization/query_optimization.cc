@@ -6,6 +6,7 @@
 #include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/copy_candidates.h"
+#include "coordinator/query/optimization/view_candidates.h"
 #include "coordinator/query/query_settings.h"
 #include "planner/driver/optimizer.h"
 #include "planner/plan_tree.h"
@@ -14,8 +15,8 @@ namespace mpp {
 namespace {
 
 // Appends the storage tables and the change scans of the candidates to bound.tables and `infos`.
-DerivedCandidates list_derived_candidates(BoundQuery& bound, Snapshot snapshot,
-                                          std::vector<TableInfo>& infos) {
+void list_derived_candidates(BoundQuery& bound, Snapshot snapshot, const OptimizerOptions& options,
+                             std::vector<TableInfo>& infos, DerivedCandidates& candidates) {
   std::vector<Oid> source_oids;
   for (const BoundTable& table : bound.tables) {
     if (table.versions.is_current()) append_unique(source_oids, table.named_oid);
@@ -24,9 +25,8 @@ DerivedCandidates list_derived_candidates(BoundQuery& bound, Snapshot snapshot,
   for (const UnusableDerivedTable& table : tables.rejected) {
     bound.derived_tables.record_rejection(table.object_oid, table.reason);
   }
-  DerivedCandidates candidates{.is_forced = is_view_rewrite_forced()};
-  // Copies come last, because they can also replace the scans that views add.
-  describe_new_tables(bound, snapshot, infos);
+  candidates.is_forced = is_view_rewrite_forced();
+  add_view_candidates(tables.usable, options, {bound, snapshot, infos, candidates});
   for (const DerivedTable& table : tables.usable) {
     if (table.kind != DerivedKind::kCopy) continue;
     if (auto copy = describe_copy_candidate(table, bound))
@@ -34,7 +34,6 @@ DerivedCandidates list_derived_candidates(BoundQuery& bound, Snapshot snapshot,
   }
   // A copy is planned with the statistics of its source.
   infos.resize(bound.tables.size());
-  return candidates;
 }
 
 }  // namespace
@@ -52,7 +51,7 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   DerivedCandidates candidates;
   if (options.may_read_derived_tables && snapshot != InvalidSnapshot &&
       snapshot->snapshot_type == SNAPSHOT_MVCC) {
-    candidates = list_derived_candidates(bound, snapshot, input.tables);
+    list_derived_candidates(bound, snapshot, options, input.tables, candidates);
   }
   const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
   input.estimator = estimator.get();

@@ -1,0 +1,132 @@
+#include "coordinator/query/optimization/view_candidates.h"
+
+#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/query/binder/table_statistics.h"
+#include "planner/derived/matching/view_pattern.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "access/attmap.h"
+}
+
+namespace mpp {
+namespace {
+
+// Changes accumulate between two counts.
+constexpr double kMinPendingRowCount = 1000;
+
+// Returns the sources that are joined by a unique key, except for the largest source. They rarely
+// change, and the change term of each would scan a larger table.
+std::vector<Oid> list_dimensions(const ViewPattern& view, const BoundQuery& bound,
+                                 std::span<const TableInfo> infos) {
+  std::vector<Oid> dimension_oids;
+  std::vector<Oid> fact_oids;
+  std::pair<double, Oid> largest_source{-1, InvalidOid};
+  for (const PatternSource& source : view.sources) {
+    const auto table = std::ranges::find(bound.tables, source.relation_id, &BoundTable::named_oid);
+    const TableInfo& info = infos[table - bound.tables.begin()];
+    const auto is_joined = [&](ColumnNumber number) {
+      return source.columns.contains(number) &&
+             view.joined_columns.contains(source.columns.at(number));
+    };
+    const bool is_dimension = info.placement == Placement::kReplicated ||
+                              std::ranges::any_of(info.unique_keys, [&](const auto& key) {
+                                return std::ranges::all_of(key, is_joined);
+                              });
+    (is_dimension ? dimension_oids : fact_oids).push_back(source.relation_id);
+    largest_source = std::max(largest_source, {info.row_count, source.relation_id});
+  }
+  fact_oids.push_back(largest_source.second);
+  std::erase_if(dimension_oids, [&](Oid oid) { return contains(fact_oids, oid); });
+  return dimension_oids;
+}
+
+ScannedRelation describe_scanned_relation(const BoundTable& table) {
+  if (table.has_hidden_rows) return {};
+  ScannedRelation relation{.relation_id = table.named_oid,
+                           .is_partition = table.relation_oid != table.named_oid};
+  const OpenRelation parent(table.named_oid, NoLock);
+  TupleDesc columns = parent->rd_att;
+  for (ColumnNumber number = 1; number <= columns->natts; ++number) {
+    if (TupleDescCompactAttr(columns, number - 1)->attnullability == ATTNULLABLE_VALID) {
+      relation.not_null_columns.push_back(number);
+    }
+  }
+  if (!relation.is_partition) return relation;
+  const OpenRelation partition(table.relation_oid, NoLock);
+  const AttrMap* map = call_postgres(
+      [&] { return build_attrmap_by_name_if_req(partition->rd_att, columns, false); });
+  for (ColumnNumber number = 1; map != nullptr && number <= map->maplen; ++number) {
+    relation.parent_column_numbers[map->attnums[number - 1]] = number;
+  }
+  return relation;
+}
+
+std::shared_ptr<const ViewPattern> get_view_pattern(Oid view_oid) {
+  static std::map<std::weak_ptr<const ViewDefinition>, std::shared_ptr<const ViewPattern>,
+                  std::owner_less<>>
+      patterns;
+  const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view_oid);
+  if (const auto entry = patterns.find(definition); entry != patterns.end()) return entry->second;
+  std::erase_if(patterns, [](const auto& entry) { return entry.first.expired(); });
+  auto pattern = std::make_shared<const ViewPattern>(make_view_pattern(*definition));
+  patterns.emplace(definition, pattern);
+  return pattern;
+}
+
+// A copy of an unpartitioned table can replace a view's scan of it just as it can the query's.
+void extend_copy_sources(const BoundQuery& bound, uint32_t table_index,
+                         std::span<CopyCandidate> copies) {
+  const BoundTable& table = bound.tables[table_index];
+  if (!table.versions.is_current() || table.relation_oid != table.named_oid) return;
+  for (CopyCandidate& copy : copies) {
+    const auto& [source_index, source] = *copy.sources.begin();
+    if (bound.tables[source_index].named_oid == table.named_oid)
+      copy.sources.emplace(table_index, source);
+  }
+}
+
+SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& context,
+                          QueryPlan& plan, OptimizerInput& input) {
+  const auto& [bound, snapshot, infos, candidates] = context;
+  const std::vector<Oid> dimension_oids =
+      list_dimensions(*get_view_pattern(view.object_oid), bound, infos);
+  SignedRows rows =
+      ViewBinder(plan, bound.tables, view)
+          .bind_current_rows(input.options.joins_dimension_changes ? std::span<const Oid>()
+                                                                   : dimension_oids);
+  describe_new_tables(bound, snapshot, infos);
+  const uint64_t pending_count =
+      get_derived_activity(view.object_oid).pending_row_count.value_or(0);
+  for (uint32_t index = input.tables.size(); index < infos.size(); ++index) {
+    const BoundTable& table = bound.tables[index];
+    if (table.versions.from_snapshot) {
+      const uint64_t row_count = contains(dimension_oids, table.named_oid) ? 0 : pending_count;
+      infos[index].row_count = std::max(static_cast<double>(row_count), kMinPendingRowCount);
+    }
+    input.tables.push_back(infos[index]);
+    extend_copy_sources(bound, index, candidates.copies);
+  }
+  return rows;
+}
+
+}  // namespace
+
+void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOptions& options,
+                         const ViewBindingContext& context) {
+  for (const DerivedTable& table : tables) {
+    if (table.kind != DerivedKind::kView) continue;
+    context.bound.derived_tables.record_rejection(
+        table.object_oid, options.avoids_views ? "a deleted row may have been a minimum or maximum"
+                                               : "no aggregation is directly above its tables");
+    if (options.avoids_views) continue;
+    context.candidates.views.push_back({table.object_oid, get_view_pattern(table.object_oid),
+                                        std::bind_front(bind_view_rows, table, context)});
+  }
+  if (context.candidates.views.empty()) return;
+  std::ranges::transform(context.bound.tables, std::back_inserter(context.candidates.relations),
+                         describe_scanned_relation);
+}
+
+}  // namespace mpp

@@ -1,0 +1,24 @@
+#pragma once
+
+// Describes incremental views to the optimizer. Functions throw Error or PostgresError.
+
+#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/query/binder/bound_query.h"
+#include "planner/derived/derived_candidates.h"
+
+namespace mpp {
+
+// What a view extends when the optimizer binds its rows. All must outlive the optimization.
+struct ViewBindingContext {
+  BoundQuery& bound;
+  Snapshot snapshot;
+  // One for each of bound.tables.
+  std::vector<TableInfo>& infos;
+  DerivedCandidates& candidates;
+};
+
+// Adds the views among the usable `tables` to context.candidates.
+void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOptions& options,
+                         const ViewBindingContext& context);
+
+}  // namespace mpp

@@ -1,0 +1,86 @@
+#include "planner/derived/matching/view_matching.h"
+
+#include "planner/derived/matching/logical_cost.h"
+#include "planner/derived/matching/view_substitution.h"
+
+namespace mpp {
+namespace {
+
+struct Alternative {
+  double cost = 0;
+  PlanNode node;
+  std::vector<DerivedTableId> view_ids;
+};
+
+class ViewMatcher {
+ public:
+  ViewMatcher(QueryPlan& plan, OptimizerInput& input, const DerivedCandidates& candidates,
+              DerivedTableReport& report)
+      : plan_(plan), input_(input), candidates_(candidates), report_(report) {}
+
+  bool rewrite_tree(PlanNode& node) {
+    const auto* filter = get_operator<FilterOperator>(node);
+    if (filter != nullptr && filter->is_barrier) return false;
+    bool is_changed = false;
+    for (PlanNode& child : node.children) is_changed |= rewrite_tree(child);
+    if (get_operator<AggregateOperator>(node) == nullptr) return is_changed;
+    std::vector<DerivedTableId> view_ids;
+    rewrite_aggregation(node, view_ids);
+    for (const DerivedTableId id : view_ids) report_.record_use(id);
+    report_.has_matched_view |= !view_ids.empty();
+    return is_changed || !view_ids.empty();
+  }
+
+ private:
+  // Appends the views that `node` then reads to `view_ids`.
+  void rewrite_aggregation(PlanNode& node, std::vector<DerivedTableId>& view_ids) {
+    const std::optional<QueryBlock> block = flatten_aggregation(plan_, node, candidates_.relations);
+    if (!block) return;
+    std::optional<Alternative> best;
+    for (const ViewCandidate& view : candidates_.views) {
+      std::optional<Alternative> alternative = plan_alternative(node, *block, view);
+      if (alternative && (!best || alternative->cost < best->cost)) best = std::move(alternative);
+    }
+    if (!best ||
+        (!candidates_.is_forced && best->cost >= estimate_logical_cost(plan_, input_, node)))
+      return;
+    node = std::move(best->node);
+    std::ranges::copy(best->view_ids, std::back_inserter(view_ids));
+  }
+
+  std::optional<Alternative> plan_alternative(const PlanNode& node, const QueryBlock& block,
+                                              const ViewCandidate& view) {
+    std::string_view reason;
+    std::optional<ViewMatch> match =
+        match_block(plan_, block, *view.pattern, input_.tables, candidates_.relations, reason);
+    if (match) reason = "another plan is estimated to be cheaper";
+    if (!reason.empty()) report_.record_rejection(view.id, std::string(reason));
+    if (!match) return std::nullopt;
+    Alternative alternative{.view_ids = {view.id}};
+    // EXPLAIN gives the reasons for the whole range, not those for a part of it.
+    DerivedTableReport period_report;
+    ViewMatcher period_matcher(plan_, input_, candidates_, period_report);
+    alternative.node =
+        substitute_view(plan_, std::get<AggregateOperator>(node.operation), block,
+                        std::move(*match), view.bind_rows(plan_, input_), [&](PlanNode& period) {
+                          period_matcher.rewrite_aggregation(period, alternative.view_ids);
+                        });
+    alternative.cost = estimate_logical_cost(plan_, input_, alternative.node);
+    return alternative;
+  }
+
+  QueryPlan& plan_;
+  OptimizerInput& input_;
+  const DerivedCandidates& candidates_;
+  DerivedTableReport& report_;
+};
+
+}  // namespace
+
+bool match_views(QueryPlan& plan, PlanNode& root, OptimizerInput& input,
+                 const DerivedCandidates& candidates, DerivedTableReport& report) {
+  return !candidates.views.empty() &&
+         ViewMatcher(plan, input, candidates, report).rewrite_tree(root);
+}
+
+}  // namespace mpp
