@@ -132,6 +132,10 @@ void register_statistics_kernels(KernelRegistry& registry) {
     if (is_sentinel == 0) return true;
     throw Error(sqlstate::kGroupPruningFailed, "a pruned group may be within the LIMIT");
   });
+  registry.add_row_function({"check_view_changes"}, kCheap, [](int64_t is_refused, Text code) {
+    if (is_refused == 0) return false;
+    throw Error(code, "the plan cannot apply a change to an incremental view");
+  });
   add_order_key<int64_t>(registry, ValueClass::kInteger);
   add_order_key<Int128>(registry, ValueClass::kWideInteger);
   add_order_key<double>(registry, ValueClass::kFloat);

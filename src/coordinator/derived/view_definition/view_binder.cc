@@ -1,0 +1,117 @@
+#include <numeric>
+
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived/view_definition/view_binding.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Scans table.columns, which may be hidden ones.
+SignedRows scan_table(QueryPlan& plan, std::vector<BoundTable>& tables, BoundTable table) {
+  const std::shared_ptr<const TableDescriptor> descriptor =
+      describe_table(OpenRelation(table.relation_oid).get());
+  ScanOperator scan{.storage_id = descriptor->schema.storage_id,
+                    .table_index = static_cast<uint32_t>(tables.size()),
+                    .versions = table.versions};
+  std::vector<ColumnId> columns;
+  for (const ColumnNumber number : table.columns) {
+    const ColumnSchema column =
+        number < 0 ? ColumnSchema{number}
+                   : descriptor->schema.columns[descriptor->get_column_index(number)];
+    scan.columns.push_back({columns.emplace_back(plan.add_column(column.type)), column});
+  }
+  tables.push_back(std::move(table));
+  return {{std::move(scan)}, std::move(columns)};
+}
+
+}  // namespace
+
+ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
+                       std::optional<DistributedSnapshot> target)
+    : plan_(plan),
+      tables_(tables),
+      view_(view),
+      target_(std::move(target)),
+      definition_(get_view_definition(view.object_oid)) {}
+
+SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions versions) {
+  VersionRange range{.to_snapshot = versions == SourceVersions::kBase ? view_.base : target_};
+  if (versions == SourceVersions::kChanges) range.from_snapshot = view_.base;
+  const SourceInspection current = inspect_source(source.relation_id);
+  const auto recorded =
+      std::ranges::find(view_.sources, source.relation_id, &DerivedSource::table_oid);
+  // A partition may have been attached since the catalog found the view usable.
+  if (versions != SourceVersions::kTarget &&
+      find_missing_history(*recorded, current.source, view_.base)) {
+    throw_error(sqlstate::kSnapshotTooOld, "the partitions that view \"{}\" reads have changed",
+                view_.name);
+  }
+  std::vector<SignedRows> scans;
+  for (const SourceMember& member : current.source.members) {
+    BoundTable table{.relation_oid = member.table_oid,
+                     .named_oid = source.relation_id,
+                     .alias = call_postgres([&] { return get_rel_name(source.relation_id); }),
+                     .versions = range};
+    for (const auto& [column_id, schema] : source.columns) {
+      const ColumnNumber number = schema.column_number;
+      table.columns.push_back(member.table_oid == source.relation_id ? number : call_postgres([&] {
+        return get_attnum(member.table_oid, get_attname(source.relation_id, number, false));
+      }));
+    }
+    if (range.from_snapshot) table.columns.push_back(kChangeSignColumn);
+    scans.push_back(scan_table(plan_, tables_, std::move(table)));
+  }
+  if (scans.size() == 1) return std::move(scans[0]);
+  if (!scans.empty()) return append_signed_rows(plan_, std::move(scans));
+  ValuesOperator no_rows;
+  for (const ScanColumn& column : source.columns)
+    no_rows.columns.push_back(plan_.add_column(column.schema.type));
+  if (range.from_snapshot) no_rows.columns.push_back(plan_.add_column({TypeId::kInt64}));
+  return {{no_rows}, no_rows.columns};
+}
+
+SignedRows ViewBinder::bind_target_rows() {
+  return make_target_rows(plan_, *definition_, std::bind_front(&ViewBinder::scan_source, this));
+}
+
+// Netting costs an aggregation, which is worthwhile if a changed row may join many others.
+std::vector<SignedRows> ViewBinder::bind_change_terms(std::span<const Oid> unchanged_oids) {
+  const auto get_row_count = [](const ViewSource& source) {
+    return OpenRelation(source.relation_id)->rd_rel->reltuples;
+  };
+  const auto largest_source = std::ranges::max_element(definition_->sources, {}, get_row_count);
+  std::vector<ChangeHandling> handlings;
+  for (const ViewSource& source : definition_->sources) {
+    handlings.push_back(std::ranges::count(unchanged_oids, source.relation_id) > 0
+                            ? ChangeHandling::kRefused
+                        : &source == &*largest_source ? ChangeHandling::kJoined
+                                                      : ChangeHandling::kNetted);
+  }
+  return make_change_terms(plan_, *definition_, handlings,
+                           std::bind_front(&ViewBinder::scan_source, this));
+}
+
+SignedRows ViewBinder::bind_changes(std::span<const Oid> unchanged_oids) {
+  return append_signed_rows(plan_, bind_change_terms(unchanged_oids));
+}
+
+SignedRows ViewBinder::bind_stored_rows() {
+  BoundTable table{view_.storage_oid, view_.storage_oid, view_.name};
+  table.columns.resize(definition_->columns.size());
+  std::iota(table.columns.begin(), table.columns.end(), 1);
+  return scan_table(plan_, tables_, std::move(table));
+}
+
+SignedRows ViewBinder::bind_current_rows(std::span<const Oid> unchanged_oids) {
+  std::vector<SignedRows> terms = bind_change_terms(unchanged_oids);
+  terms.insert(terms.begin(), bind_stored_rows());
+  return append_signed_rows(plan_, std::move(terms));
+}
+
+}  // namespace mpp

@@ -1,0 +1,204 @@
+#include "planner/derived/definition/change_terms.h"
+
+#include "planner/expression_constructors.h"
+#include "planner/value_identity.h"
+
+namespace mpp {
+namespace {
+
+// A boolean that raises `code` if `condition` is true, and otherwise is not true.
+Expression make_check(Expression condition, std::string_view code) {
+  return make_function("check_view_changes", kBoolType,
+                       {std::move(condition), make_constant(std::string(code), kTextType)});
+}
+
+Expression make_is_nonzero(Expression value) {
+  Expression zero = value.type.id == TypeId::kNumeric ? make_numeric("0") : make_int64(0);
+  return make_comparison(Comparison::kNotEqual, std::move(value), std::move(zero));
+}
+
+// Returns the contribution to `column` of a row that counts `sign` times, or once without a sign.
+Expression make_stored_value(const StoredColumn& column, const std::optional<Expression>& sign) {
+  if (column.role == StoredRole::kKey) return *column.argument;
+  const auto compare_with_nan = [&](Comparison comparison) {
+    return make_comparison(comparison, *column.argument, make_numeric("NaN"));
+  };
+  Expression value = sign.value_or(make_int64(1));
+  std::optional<Expression> otherwise;
+  if (column.role == StoredRole::kSum) {
+    value = make_numeric_cast(*column.argument);
+    if (column.nan_count_index)
+      value = make_conditional(compare_with_nan(Comparison::kNotEqual), value);
+    if (sign) value = make_function("numeric_mul", kNumericType, {value, make_numeric_cast(*sign)});
+  } else if (column.is_extreme()) {
+    value = *column.argument;
+    if (sign) {
+      Expression is_deleted = make_and({make_comparison(Comparison::kLess, *sign, make_int64(0)),
+                                        make_not(make_is_null(value))});
+      value = make_conditional(make_check(std::move(is_deleted), sqlstate::kStoredExtremeDeleted),
+                               make_null(value.type), value);
+    }
+  } else {
+    otherwise = make_int64(0);
+    if (column.argument) {
+      value = make_conditional(column.role == StoredRole::kNanCount
+                                   ? compare_with_nan(Comparison::kEqual)
+                                   : make_not(make_is_null(*column.argument)),
+                               value, otherwise);
+    }
+  }
+  return column.filter ? make_conditional(*column.filter, std::move(value), otherwise) : value;
+}
+
+// The last column of inputs[signed_index], if there is such an input, is the sign.
+SignedRows join_sources(QueryPlan& plan, const ViewDefinition& view, std::vector<SignedRows> inputs,
+                        size_t signed_index) {
+  ColumnMap columns;
+  SignedRows rows;
+  std::optional<Expression> sign;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    SignedRows& input = inputs[index];
+    for (size_t position = 0; position < view.sources[index].columns.size(); ++position) {
+      columns[view.sources[index].columns[position].column_id] = input.columns[position];
+    }
+    if (index == signed_index) sign = make_column(plan, input.columns.back());
+    rows.node = index == 0 ? std::move(input.node)
+                           : make_node(JoinOperator{}, std::move(rows.node), std::move(input.node));
+  }
+  std::vector<Expression> filters = view.filters;
+  for (Expression& filter : filters) rename_columns(filter, columns);
+  std::vector<NamedExpression> projection;
+  for (StoredColumn column : view.columns) {
+    if (column.argument) rename_columns(*column.argument, columns);
+    if (column.filter) rename_columns(*column.filter, columns);
+    rows.columns.push_back(define_column(plan, make_stored_value(column, sign), projection));
+  }
+  rows.node =
+      add_projection(add_filter(std::move(rows.node), std::move(filters)), std::move(projection));
+  return rows;
+}
+
+// Adds up the signs of identical rows, and drops those that cancel.
+SignedRows net_changes(QueryPlan& plan, SignedRows changes) {
+  const Aggregate sign{plan.add_column(kInt64Type), AggregateFunction::kSum,
+                       changes.columns.back()};
+  AggregateOperator grouping{.aggregates = {sign}};
+  changes.columns.back() = sign.column_id;
+  std::vector<NamedExpression> projection;
+  std::vector<ColumnId> keys;
+  for (ColumnId& column_id : std::span(changes.columns).first(changes.columns.size() - 1)) {
+    const Expression value = make_column(plan, column_id);
+    if (value.type.id != TypeId::kOpaque) {
+      keys.push_back(column_id);
+      continue;
+    }
+    keys.push_back(define_column(plan, make_function("relabel", kTextType, {value}), projection));
+    column_id = plan.add_column(value.type);
+    grouping.aggregates.push_back({column_id, AggregateFunction::kAnyValue, value.column_id});
+  }
+  changes.node = add_filter(
+      group_identical_rows(plan, add_projection(std::move(changes.node), std::move(projection)),
+                           keys, std::move(grouping)),
+      {make_is_nonzero(make_column(plan, sign.column_id))});
+  return changes;
+}
+
+// Makes `term` raise kViewSourceChanged if `changes` has a row. As a term of its own, the test
+// would need an exchange, and would keep join filters from reaching the scans of the other terms.
+void refuse_changes(QueryPlan& plan, SignedRows& term, SignedRows changes) {
+  Expression check = make_check(make_is_nonzero(make_column(plan, changes.columns.back())),
+                                sqlstate::kViewSourceChanged);
+  term.node = make_node(JoinOperator{.kind = JoinKind::kAnti}, std::move(term.node),
+                        add_filter(std::move(changes.node), {std::move(check)}));
+}
+
+}  // namespace
+
+SignedRows make_target_rows(QueryPlan& plan, const ViewDefinition& view,
+                            SourceScanner scan_source) {
+  std::vector<SignedRows> inputs;
+  for (const ViewSource& source : view.sources)
+    inputs.push_back(scan_source(source, SourceVersions::kTarget));
+  return join_sources(plan, view, std::move(inputs), view.sources.size());
+}
+
+std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition& view,
+                                          std::span<const ChangeHandling> handlings,
+                                          SourceScanner scan_source) {
+  using enum SourceVersions;
+  const auto is_refused = [&](size_t index) {
+    return handlings[index] == ChangeHandling::kRefused;
+  };
+  const auto scan_changes = [&](size_t index) {
+    SignedRows changes = scan_source(view.sources[index], kChanges);
+    return handlings[index] == ChangeHandling::kJoined ? changes
+                                                       : net_changes(plan, std::move(changes));
+  };
+  std::vector<SignedRows> terms;
+  for (size_t changed_index = 0; changed_index < view.sources.size(); ++changed_index) {
+    if (is_refused(changed_index)) continue;
+    std::vector<SignedRows> inputs;
+    for (size_t index = 0; index < view.sources.size(); ++index) {
+      inputs.push_back(
+          index == changed_index
+              ? scan_changes(index)
+              : scan_source(view.sources[index],
+                            index < changed_index || is_refused(index) ? kTarget : kBase));
+    }
+    terms.push_back(join_sources(plan, view, std::move(inputs), changed_index));
+  }
+  if (terms.size() == view.sources.size()) return terms;
+  if (terms.empty()) {
+    ValuesOperator values;
+    for (const StoredColumn& column : view.columns)
+      values.columns.push_back(plan.add_column(column.type));
+    terms.push_back({{values}, values.columns});
+  }
+  // The append keeps the tests above the terms' joins, which skip their probe side without build
+  // rows.
+  terms = {append_signed_rows(plan, std::move(terms))};
+  for (size_t index = 0; index < view.sources.size(); ++index) {
+    if (is_refused(index)) refuse_changes(plan, terms[0], scan_changes(index));
+  }
+  return terms;
+}
+
+SignedRows append_signed_rows(QueryPlan& plan, std::vector<SignedRows> terms) {
+  SignedRows rows;
+  for (const ColumnId column_id : terms[0].columns)
+    rows.columns.push_back(plan.add_column(plan.column_types[column_id]));
+  AppendOperator append{rows.columns};
+  for (SignedRows& term : terms) {
+    append.child_columns.push_back(std::move(term.columns));
+    rows.node.children.push_back(std::move(term.node));
+  }
+  rows.node.operation = std::move(append);
+  return rows;
+}
+
+SignedRows merge_signed_rows(QueryPlan& plan, const ViewDefinition& view, SignedRows rows) {
+  AggregateOperator grouping;
+  std::vector<Expression> nonzero_tests;
+  for (size_t index = 0; index < view.columns.size(); ++index) {
+    const StoredColumn& column = view.columns[index];
+    if (column.role == StoredRole::kKey) {
+      append_unique(grouping.keys, rows.columns[index]);
+      continue;
+    }
+    const ColumnId total = plan.add_column(column.type);
+    grouping.aggregates.push_back(
+        {.column_id = total,
+         .function = column.role == StoredRole::kMin   ? AggregateFunction::kMin
+                     : column.role == StoredRole::kMax ? AggregateFunction::kMax
+                                                       : AggregateFunction::kSum,
+         .argument = std::exchange(rows.columns[index], total),
+         .collation = column.collation});
+    if (!column.is_extreme()) nonzero_tests.push_back(make_is_nonzero(make_column(plan, total)));
+  }
+  rows.node =
+      add_filter(make_node(std::move(grouping), std::move(rows.node)),
+                 {make_operation(ExpressionKind::kOr, kBoolType, std::move(nonzero_tests))});
+  return rows;
+}
+
+}  // namespace mpp
