@@ -27,6 +27,7 @@
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/write_protection.h"
 #include "coordinator/derived/copy_ddl/copy_statements.h"
+#include "coordinator/derived/view_ddl/view_creation.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/replay_wait.h"
 #include "coordinator/failover/result_gate.h"
@@ -272,7 +273,9 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                              [](UtilityCall adapted_call) {
                                run_copy_statement(adapted_call, [](UtilityCall call) {
                                  adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-                                   run_copy_ddl(ddl_call, run_table_ddl);
+                                   run_view_creation(ddl_call, [](UtilityCall other_call) {
+                                     run_copy_ddl(other_call, run_table_ddl);
+                                   });
                                  });
                                });
                              });

@@ -10,6 +10,16 @@ namespace mpp {
 // Returns whether an expression can distinguish two equal values of `type`.
 bool has_distinguishable_equals(Type type);
 
+// Returns whether `value` converts an integer to a wider one or to a numeric.
+bool is_widening_cast(const Expression& value);
+
+// Returns whether each result is NULL, NaN or a finite number, and all numbers have one scale.
+// Otherwise the scale of a deleted value would remain in a sum: 1.5 + 2.000 - 2.000 is 1.500.
+bool has_fixed_scale(const Expression& value);
+
+// Returns whether any two equal results of `value` are identical.
+bool are_equal_values_identical(const Expression& value);
+
 // Returns whether the result of `expression` can change if a column has another, equal value.
 bool distinguishes_equal_values(const Expression& expression);
 

@@ -89,6 +89,14 @@ ColumnId Binder::define_local_column(const Scope& scope, Expression expression,
   return projection.back().column_id;
 }
 
+Expression Binder::bind_row_expression(Node* node, bool is_condition, Scope& scope) {
+  if (!is_condition) return bind_expression(folder_.fold_row_expression(node), scope);
+  std::vector<Expression> conjuncts;
+  List* conditions = folder_.fold_predicate(node);
+  foreach_ptr(Node, condition, conditions) conjuncts.push_back(bind_condition(condition, scope));
+  return make_and(std::move(conjuncts));
+}
+
 QueryAnalysis Binder::finish_analysis(BoundSelect select) {
   plan_.root = std::move(select.node);
   // A subquery that became a PostgreSQL source may have left shared plans behind.

@@ -83,6 +83,9 @@ class Binder {
 
   BoundSelect bind_select(Query* query, Scope* parent);
   BoundSelect bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters);
+  // Folds and binds an expression without subqueries, whose Vars are all in scope.columns.
+  Expression bind_row_expression(Node* node, bool is_condition, Scope& scope);
+  ColumnId add_column(Type type, const char* qualifier, const char* name);
 
   QueryAnalysis finish_analysis(BoundSelect select);
   BoundQuery finish_query(BoundSelect select);
@@ -104,7 +107,6 @@ class Binder {
   [[nodiscard]] bool is_order_repeatable() const {
     return execution_ && execution_->is_order_repeatable;
   }
-  ColumnId add_column(Type type, const char* qualifier, const char* name);
   // Like define_column(), but also copies a column of an enclosing query.
   ColumnId define_local_column(const Scope& scope, Expression expression,
                                std::vector<NamedExpression>& projection);

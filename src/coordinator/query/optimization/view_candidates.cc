@@ -121,8 +121,13 @@ void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOp
         table.object_oid, options.avoids_views ? "a deleted row may have been a minimum or maximum"
                                                : "no aggregation is directly above its tables");
     if (options.avoids_views) continue;
-    context.candidates.views.push_back({table.object_oid, get_view_pattern(table.object_oid),
-                                        std::bind_front(bind_view_rows, table, context)});
+    try {
+      context.candidates.views.push_back({table.object_oid, get_view_pattern(table.object_oid),
+                                          std::bind_front(bind_view_rows, table, context)});
+    } catch (const UnsupportedQuery&) {
+      context.bound.derived_tables.record_rejection(
+          table.object_oid, "the current user cannot execute its functions");
+    }
   }
   if (context.candidates.views.empty()) return;
   std::ranges::transform(context.bound.tables, std::back_inserter(context.candidates.relations),

@@ -5,6 +5,7 @@
 #include "planner/derived/matching/implication.h"
 #include "planner/expression_constructors.h"
 #include "planner/predicates.h"
+#include "planner/value_identity.h"
 
 namespace mpp {
 namespace {
@@ -12,15 +13,10 @@ namespace {
 using enum AggregateFunction;
 using Filters = std::vector<Expression>;
 
-bool is_integer_cast(const Expression& value) {
-  return is_call(value,
-                 {"int2_numeric", "int4_numeric", "int8_numeric", "i2toi4", "int28", "int48"});
-}
-
 // Precondition: has_fixed_scale(value).
 bool can_be_nan(const Expression& value) {
   return value.type.id == TypeId::kNumeric && value.kind != ExpressionKind::kConstant &&
-         !is_integer_cast(value);
+         !is_widening_cast(value);
 }
 
 Expression make_numeric_call(std::string name, Expression left, Expression right) {
@@ -198,7 +194,7 @@ class AggregateDerivation {
                                                      const Filters& filters) const {
     if (auto term = find_stored_term({kSum, value, filters})) return term;
     if (auto term = multiply_term(derive_row_count(filters), value)) return term;
-    if (is_integer_cast(value)) return derive_sum(value.arguments[0], filters);
+    if (is_widening_cast(value)) return derive_sum(value.arguments[0], filters);
     if (is_call(value, {"numeric_add", "numeric_sub"})) return derive_addition(value, filters);
     if (!is_call(value, {"numeric_mul"})) return std::nullopt;
     for (const size_t side : {0, 1}) {
@@ -214,17 +210,6 @@ class AggregateDerivation {
 };
 
 }  // namespace
-
-bool has_fixed_scale(const Expression& value) {
-  if (value.type.id != TypeId::kNumeric) return is_integer(value.type.id);
-  if (value.kind == ExpressionKind::kConstant) {
-    return is_null(value.value) || absl::ascii_isdigit(std::get<std::string>(value.value).back());
-  }
-  return value.type.modifier >= 0 || is_integer_cast(value) ||
-         (is_call(value,
-                  {"numeric_add", "numeric_sub", "numeric_mul", "numeric_uminus", "numeric_abs"}) &&
-          std::ranges::all_of(value.arguments, has_fixed_scale));
-}
 
 std::optional<DerivedAggregate> derive_aggregate(const ViewMapping& mapping,
                                                  const BlockAggregate& aggregate) {

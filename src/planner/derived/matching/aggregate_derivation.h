@@ -30,10 +30,6 @@ struct DerivedAggregate {
   bool is_stored_selection = false;
 };
 
-// Returns whether each result is NULL, NaN or a finite number, and all numbers have one scale.
-// Otherwise the scale of a deleted value would remain in a sum: 1.5 + 2.000 - 2.000 is 1.500.
-bool has_fixed_scale(const Expression& value);
-
 // `aggregate` is in the query's columns. Returns nullopt unless the result is exact.
 std::optional<DerivedAggregate> derive_aggregate(const ViewMapping& mapping,
                                                  const BlockAggregate& aggregate);

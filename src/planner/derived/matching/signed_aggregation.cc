@@ -8,11 +8,6 @@
 namespace mpp {
 namespace {
 
-bool are_equal_values_identical(const Expression& value) {
-  return !has_distinguishable_equals(value.type) || has_fixed_scale(value) ||
-         is_call(value, {"extract_date", "extract_timestamp", "timestamp_part"});
-}
-
 class SignedAggregation {
  public:
   SignedAggregation(QueryPlan& plan, const ColumnSet& stored_columns, const Expression& row_count)

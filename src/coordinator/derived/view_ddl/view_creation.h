@@ -1,0 +1,16 @@
+#pragma once
+
+#include "coordinator/ddl/placement_options.h"
+#include "postgres/hook_calls.h"
+
+namespace mpp {
+
+// Makes the materialized view incremental, without building it. `options` name its output columns.
+// Throws Error or PostgresError.
+void register_incremental_view(Oid view_oid, const PlacementOptions& options);
+
+// Runs CREATE MATERIALIZED VIEW ... WITH (mpp.incremental), and passes on any other statement.
+// Reports errors with ereport.
+void run_view_creation(UtilityCall call, UtilityStage next_stage);
+
+}  // namespace mpp
