@@ -24,6 +24,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Protecting every snapshot from cleanup](live-snapshots.md)
 - [Retained snapshots](retained-snapshots.md)
 - [Scanning the changes between two snapshots](change-scans.md)
+- [Matching aggregations against views](view-matching.md)
 - [The catalog of copies and incremental views](derived-catalog.md)
 - [UPDATE, DELETE and row locks](row-locks.md)
 - [Commit, recovery and replaced disks](commit-and-recovery.md)

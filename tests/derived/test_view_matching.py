@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.explain import explain, find_nodes, iterate_nodes
+from harness.explain import explain, iterate_nodes
 
 SCHEMA = """
 CREATE TABLE stores (id integer PRIMARY KEY, name text, region text, rate numeric(6, 3),
@@ -39,7 +39,7 @@ def create_view(oracle, name, definition, options=""):
 
 def get_property(connection, query, name="Derived Tables"):
     nodes = iterate_nodes(explain(connection, query))
-    return next((node[name] for node in nodes if name in node), [])
+    return next((node[name] for node in nodes if name in node), "")
 
 
 def check_queries(oracle, matched, rejected=(), changes=CHANGES):
@@ -77,7 +77,7 @@ def daily_sales(sales):
 
 def test_aggregates(daily_sales):
     aggregates = [
-        "count(*), count(1), count(id), count(fee), count(kind), count(rate)",
+        "count(*), count(1), count(s.id), count(fee), count(kind), count(rate)",
         "sum(price), sum(fee), sum(units), avg(units), avg(fee)",
         "sum(price * rate), sum(rate * fee), avg(fee * rate), sum(units * rate * 2.50)",
         "sum(price - cost), sum((price + cost) * rate), sum(cost + 1)",
@@ -302,9 +302,9 @@ def test_the_cheapest_view_is_chosen(oracle):
     )
     for name, keys in [("by_id", "id, a, b"), ("by_b", "b"), ("by_a", "a, b")]:
         create_view(oracle, name, f"SELECT {keys}, count(*) FROM facts GROUP BY {keys}")
-    for key, expected_views in [("b", ["by_b"]), ("a", ["by_a"]), ("id", [])]:
+    for key, expected_view in [("b", "by_b"), ("a", "by_a"), ("id", "")]:
         query = f"SELECT {key}, count(*) FROM facts GROUP BY 1"
-        assert get_property(oracle.mpp, query) == expected_views
+        assert get_property(oracle.mpp, query) == expected_view
         assert "by_id (another plan" in str(
             get_property(oracle.mpp, query, "Rejected Derived Tables")
         )

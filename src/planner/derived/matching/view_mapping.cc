@@ -5,9 +5,9 @@
 namespace mpp {
 namespace {
 
-// `type` may be an integer of another width, or a binary-compatible PostgreSQL type.
+// `type` may be a binary-compatible PostgreSQL type, or any integer type that can hold the value.
 Expression convert_type(Expression value, Type type) {
-  if (value.type.id != type.id) return make_function("relabel", type, {std::move(value)});
+  if (value.type.id != type.id) return make_function("int48", type, {std::move(value)});
   value.type = type;
   return value;
 }
