@@ -30,6 +30,8 @@ omitted. Its node set is fixed; `quorum_test.cc` covers changes of that set.
   standby that has all commits, so it now asks the witnesses first. The WAL receiver of a standby without sessions cannot
   read the witnesses, and needs all but three votes instead.
 - A witness can return with an empty disk. Each reconnection therefore repeats the change.
+- In a cluster's first 0.5 s, a disk could name witnesses whose vote numbers it lacked, so that their empty disks accepted it.
+  The test with empty witnesses failed once under load. A change now logs those numbers first.
 
 ## Result
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "coordinator/cluster/dispatcher/layout_file.h"
+#include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/commit_pause.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -40,7 +41,8 @@ void WitnessControl::start_change_if_needed() {
   const bool are_witnesses_useful =
       are_witnesses_enabled() && should_have_witnesses(candidates.size()) && !are_most_nodes_down();
   std::erase_if(candidates, [](NodeIndex index) {
-    return get_node_status(index).get_state() != NodeState::kUp;
+    const NodeStatus& status = get_node_status(index);
+    return status.get_state() != NodeState::kUp || status.vote_number == 0;
   });
   // No node is up until this disk is confirmed, and an unconfirmed disk must keep its witnesses.
   if (candidates.empty()) return;
@@ -57,6 +59,8 @@ void WitnessControl::start_change_if_needed() {
   if (exclude_commit_pause(true)) {
     publish_witnesses({witnesses.begin(), witnesses.end()}, /*are_active=*/false);
     request_.reset();
+    // Without its vote number on this disk, a witness with an empty disk would count as accepting.
+    log_all_vote_numbers();
     position_ = flush_witnesses(witnesses);
     stored_witnesses_ = std::move(generations);
   }
