@@ -44,6 +44,14 @@ std::optional<Columns> find_routing_columns(Relation member) {
   return table->distribution_columns;
 }
 
+// Neither a scan's difference nor the join of a lookup can compare such values.
+bool has_opaque_column(Relation source, const Columns& columns) {
+  return std::ranges::any_of(columns, [&](ColumnNumber column) {
+    return get_engine_type(TupleDescAttr(source->rd_att, column - 1)->atttypid, -1).id ==
+           TypeId::kOpaque;
+  });
+}
+
 // A row id is unique within a partition and shard. Unlike a locator, it survives a split.
 std::optional<Columns> find_row_id_key(Relation source) {
   Columns key;
@@ -61,12 +69,7 @@ std::optional<Columns> find_row_id_key(Relation source) {
       append_missing_columns(key, {&number, 1});
     }
   }
-  // A partition key may have a type whose values the data nodes cannot compare.
-  if (std::ranges::any_of(key, [&](ColumnNumber column) {
-        return get_engine_type(TupleDescAttr(source->rd_att, column - 1)->atttypid, -1).id ==
-               TypeId::kOpaque;
-      }))
-    return std::nullopt;
+  if (has_opaque_column(source, key)) return std::nullopt;
   key.push_back(kRowIdColumn);
   return key;
 }
@@ -76,7 +79,8 @@ std::vector<Columns> list_identity_keys(Relation source) {
   if (!has_descriptor(source)) return keys;
   const std::shared_ptr<const TableDescriptor> table = describe_table(source);
   for (const UniqueKey& key : table->schema.unique_keys) {
-    if (std::ranges::all_of(key.columns, [&](ColumnNumber column) {
+    if (!has_opaque_column(source, key.columns) &&
+        std::ranges::all_of(key.columns, [&](ColumnNumber column) {
           return TupleDescCompactAttr(source->rd_att, column - 1)->attnullability ==
                  ATTNULLABLE_VALID;
         }))
@@ -183,7 +187,8 @@ std::optional<std::string> find_missing_identity(Oid source_oid) {
   const OpenRelation source(source_oid);
   if (!list_identity_keys(source.get()).empty()) return std::nullopt;
   return fmt::format(
-      "\"{}\" has no primary key, and its columns do not determine the partition and shard of a "
+      "\"{}\" has no primary key of sortable types, and its columns do not determine the partition "
+      "and shard of a "
       "row",
       RelationGetRelationName(source));
 }

@@ -18,6 +18,8 @@ enum class DerivedKind : uint8_t { kCopy, kView };
 struct SourceMember {
   Oid table_oid = InvalidOid;
   StorageId storage_id = 0;
+  // Its number for each column of the source, or 0 for a dropped one. Empty for the source itself.
+  std::vector<ColumnNumber> column_numbers;
 
   bool operator==(const SourceMember&) const = default;
 };

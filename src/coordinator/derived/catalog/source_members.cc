@@ -7,6 +7,7 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "access/attmap.h"
 #include "catalog/pg_inherits.h"
 #include "utils/lsyscache.h"
 }
@@ -22,6 +23,24 @@ const char* find_unsupported_property(Relation member) {
   if (entry.relkind == RELKIND_PARTITIONED_TABLE) return nullptr;
   if (entry.relkind == RELKIND_MATVIEW) return "is a materialized view";
   return is_distributed_table(member) ? nullptr : "is not a distributed table";
+}
+
+SourceMember describe_member(Relation source, Relation member) {
+  SourceMember result{member->rd_id, describe_table(member)->schema.storage_id};
+  if (member == source) return result;
+  const AttrMap* map =
+      call_postgres([&] { return build_attrmap_by_name(member->rd_att, source->rd_att, false); });
+  result.column_numbers.assign(map->attnums, map->attnums + map->maplen);
+  return result;
+}
+
+// While a table is detached, its columns can be renamed or replaced without a rewrite.
+bool has_replaced_column(const SourceMember& recorded, const SourceMember& current) {
+  return std::ranges::mismatch(recorded.column_numbers, current.column_numbers,
+                               [](ColumnNumber old_number, ColumnNumber new_number) {
+                                 return new_number == old_number || new_number == InvalidAttrNumber;
+                               })
+             .in1 != recorded.column_numbers.end();
 }
 
 }  // namespace
@@ -40,7 +59,7 @@ SourceInspection inspect_source(Oid table_oid) {
     if (const char* property = find_unsupported_property(member.get()))
       return {{table_oid}, fmt::format("\"{}\" {}", RelationGetRelationName(member), property)};
     if (member->rd_rel->relkind != RELKIND_PARTITIONED_TABLE)
-      source.members.push_back({member_oid, describe_table(member.get())->schema.storage_id});
+      source.members.push_back(describe_member(table.get(), member.get()));
   }
   std::ranges::sort(source.members, {}, &SourceMember::table_oid);
   return {std::move(source)};
@@ -55,8 +74,10 @@ std::optional<std::string> find_missing_history(const DerivedSource& recorded,
     const auto old_members =
         std::ranges::equal_range(recorded.members, member.table_oid, {}, &SourceMember::table_oid);
     remaining_count += old_members.size();
-    if (!old_members.empty() && old_members.front() != member)
+    if (!old_members.empty() && old_members.front().storage_id != member.storage_id)
       return fmt::format("\"{}\" was truncated or rewritten", get_name(member.table_oid));
+    if (!old_members.empty() && has_replaced_column(old_members.front(), member))
+      return fmt::format("\"{}\" was attached with other columns", get_name(member.table_oid));
     if (old_members.empty() && base.is_finished(get_creator_gxid(member.storage_id)))
       return fmt::format("\"{}\" was attached", get_name(member.table_oid));
   }

@@ -9,6 +9,7 @@ extern "C" {
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/heap.h"
+#include "catalog/indexing.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid_d.h"
 #include "catalog/pg_depend.h"
@@ -17,6 +18,7 @@ extern "C" {
 #include "commands/defrem.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -56,6 +58,17 @@ List* list_storage_tables(Oid object_oid) {
   return storage_oids;
 }
 
+// C-style code. Without a policy, this hides the rows and their statistics from pg_read_all_data,
+// to which the policies of the sources apply.
+void enable_row_security(Oid table_oid) {
+  Relation catalog = table_open(RelationRelationId, RowExclusiveLock);
+  HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(table_oid));
+  static_cast<Form_pg_class>(GETSTRUCT(tuple))->relrowsecurity = true;
+  CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
+  table_close(catalog, RowExclusiveLock);
+  CommandCounterIncrement();
+}
+
 }  // namespace
 
 bool is_storage_table(Oid relation_oid) {
@@ -79,6 +92,7 @@ Oid create_storage_table(Oid object_oid, const StorageDefinition& definition) {
     CommandCounterIncrement();
     deleteDependencyRecordsForClass(RelationRelationId, table_oid, ExtensionRelationId,
                                     DEPENDENCY_EXTENSION);
+    enable_row_security(table_oid);
     return table_oid;
   });
   write_placement_labels(OpenRelation(storage_oid, AccessExclusiveLock).get(),

@@ -8,6 +8,10 @@
 #include "planner/value_identity.h"
 #include "postgres/postgres_objects.h"
 
+extern "C" {
+#include "storage/lmgr.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -114,6 +118,23 @@ class CopyAdvance {
   const ChangeCounts counts_;
 };
 
+bool has_duplicate_identity(const DerivedTable& copy) {
+  BoundQuery query;
+  QueryPlan& plan = query.plan;
+  PlanNode rows = make_source_scan(query, copy.sources.front(), copy.copy.identity_columns,
+                                   {.to_snapshot = copy.base});
+  AggregateOperator grouping{rows.output_columns};
+  const ColumnId row_count = add_unique_aggregate(plan, grouping, {}, kInt64Type);
+  rows = add_filter(
+      make_node(std::move(grouping), std::move(rows)),
+      {make_comparison(Comparison::kGreater, make_column(plan, row_count), make_int64(1))});
+  AggregateOperator total;
+  const ColumnId duplicate_count = add_unique_aggregate(plan, total, {}, kInt64Type);
+  plan.root = make_node(std::move(total), std::move(rows));
+  plan.root.output_columns = {duplicate_count};
+  return std::get<int64_t>(fetch_query_rows(std::move(query)).at(0).at(0)) > 0;
+}
+
 }  // namespace
 
 void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
@@ -125,6 +146,21 @@ void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
 
 uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base) {
   return CopyAdvance(copy, new_base).apply_changes();
+}
+
+bool are_base_identities_valid(const DerivedTable& copy) {
+  const DerivedSource& source = copy.sources.front();
+  const auto may_be_altered = [](const SourceMember& member) {
+    return CheckRelationOidLockedByMe(member.table_oid, ShareUpdateExclusiveLock,
+                                      /*orstronger=*/true);
+  };
+  if (std::ranges::none_of(source.members, may_be_altered)) return true;
+  const std::vector<ColumnNumber>& identity = copy.copy.identity_columns;
+  const ChangeCounts own_changes = count_changes(source, {copy.base}, identity);
+  if (own_changes.deleted_null_row_count > 0 && !contains(identity, kRowIdColumn)) return false;
+  // A new unique key rewrites its table, so the rows of one storage have no duplicates.
+  return own_changes.deleted_row_count == 0 || source.members.size() == 1 ||
+         !has_duplicate_identity(copy);
 }
 
 }  // namespace mpp

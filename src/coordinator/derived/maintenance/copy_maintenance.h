@@ -13,4 +13,8 @@ void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base);
 // inserted and deleted rows.
 uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base);
 
+// Returns whether the identity columns identify each row in copy.base. The base lacks the
+// transaction's own deletions, on which its SET NOT NULL or ATTACH PARTITION may have relied.
+bool are_base_identities_valid(const DerivedTable& copy);
+
 }  // namespace mpp

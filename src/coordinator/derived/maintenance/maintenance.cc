@@ -31,6 +31,9 @@ void analyze_storage_table(Oid storage_oid) {
 void record_base(Oid object_oid, uint64_t unfolded_row_count) {
   hit_fault_point("derived_before_base");
   record_derived_base(object_oid, GetActiveSnapshot());
+  const std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  if (table && table->kind == DerivedKind::kCopy && !are_base_identities_valid(*table))
+    invalidate_derived_table(object_oid, "its key is valid only with uncommitted changes");
   update_derived_activity(object_oid, [&](DerivedActivity& activity) {
     activity = {activity.use_count, 0, unfolded_row_count, activity.builder_task};
   });

@@ -309,7 +309,8 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   for (size_t child = 0; child < scans.size(); ++child) {
     BoundTable& table = bound_.tables[get_operator<ScanOperator>(scans[child])->table_index];
     table.reference_id = reference_id;
-    table.reference_scan_count = scans.size();
+    // A filter on tableoid differs among the scans, so no single scan of a copy can replace them.
+    table.reference_scan_count = reads_table_oid && scans.size() > 1 ? 0 : scans.size();
     add_system_columns(scans[child], *entry, reads_table_oid, append.child_columns[child]);
   }
   columns = append.child_columns[0];

@@ -8,6 +8,7 @@
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/derived/catalog/storage_table.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
@@ -34,8 +35,10 @@ namespace {
 // C-style code. A user without the SELECT privilege on `relation` may be reading it through a view,
 // under the policies that apply to the view's owner, or through a parent that has policies.
 bool has_hidden_rows(Relation relation, bool has_barrier) {
-  return (relation->rd_rel->relrowsecurity || has_barrier) &&
-         !can_read_all_rows(RelationGetRelid(relation));
+  // A rewrite reads a storage table only if the user may see the rows of its sources.
+  const bool has_row_security =
+      relation->rd_rel->relrowsecurity && !is_storage_table(relation->rd_id);
+  return (has_row_security || has_barrier) && !can_read_all_rows(RelationGetRelid(relation));
 }
 
 // C-style code.

@@ -53,7 +53,7 @@ std::vector<ScanOperator> make_change_scans(const DerivedTable& table, const Der
     return std::tie(column.schema.column_number, column.schema.type, column.schema.missing_value);
   };
   std::vector<ScanOperator> scans;
-  for (const auto& [member_oid, storage_id] : source.members) {
+  for (const auto& [member_oid, storage_id, column_numbers] : source.members) {
     ScanOperator scan = make_scan(storage_id, list_member_columns(table, member_oid));
     scan.is_replicated = describe_locked_table(member_oid)->placement == Placement::kReplicated;
     const auto similar = std::ranges::find_if(scans, [&](const ScanOperator& other) {
