@@ -6,6 +6,7 @@
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/maintenance/copy_maintenance.h"
 #include "coordinator/derived/maintenance/maintenance_scope.h"
+#include "coordinator/derived/maintenance/view_maintenance.h"
 
 extern "C" {
 #include "catalog/pg_authid_d.h"
@@ -44,7 +45,8 @@ void record_base(Oid object_oid, uint64_t unfolded_row_count) {
 void build_derived_table(Oid object_oid) {
   const DerivedTable table = reset_derived_table(object_oid);
   const MaintenanceScope scope(table.owner_oid);
-  if (can_have_rows(table)) fill_copy(table, scope.get_base());
+  if (can_have_rows(table))
+    (table.kind == DerivedKind::kView ? fill_view : fill_copy)(table, scope.get_base());
   record_base(object_oid, 0);
   if (table.kind == DerivedKind::kView) analyze_storage_table(table.storage_oid);
 }
@@ -63,7 +65,8 @@ std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
   }
   for (DerivedSource& source : table->sources) source = inspect_source(source.table_oid).source;
   const bool is_view = table->kind == DerivedKind::kView;
-  const uint64_t row_count = can_have_rows(*table) ? advance_copy(*table, scope.get_base()) : 0;
+  const uint64_t row_count =
+      can_have_rows(*table) ? (is_view ? advance_view : advance_copy)(*table, scope.get_base()) : 0;
   record_base(object_oid,
               is_view ? get_derived_activity(object_oid).unfolded_row_count + row_count : 0);
   return row_count;
@@ -73,6 +76,14 @@ void advance_derived_table(Oid object_oid) {
   if (!try_advance_derived_table(object_oid)) build_derived_table(object_oid);
 }
 
-void fold_derived_table(Oid /*object_oid*/, FoldExtent /*extent*/) {}
+void fold_derived_table(Oid object_oid, FoldExtent extent) {
+  const std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  if (!table || !table->is_valid || table->kind != DerivedKind::kView) return;
+  const OpenRelation storage(table->storage_oid, RowExclusiveLock);
+  const MaintenanceScope scope(table->owner_oid);
+  fold_view(*table, extent);
+  update_derived_activity(object_oid,
+                          [](DerivedActivity& activity) { activity.unfolded_row_count = 0; });
+}
 
 }  // namespace mpp

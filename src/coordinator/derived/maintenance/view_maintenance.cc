@@ -1,0 +1,173 @@
+#include "coordinator/derived/maintenance/view_maintenance.h"
+
+#include "common/fault_point.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/derived/maintenance/change_counts.h"
+#include "coordinator/derived/maintenance/maintenance_query.h"
+#include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/query/binder/plan_builder.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMaxListedKeyCount = 10'000;
+// A range is folded if at least one of this many rows is redundant.
+constexpr int64_t kRowsPerRedundantRow = 5;
+
+// The groups in which each key `key_indexes[i]` equals element `i` of any of `rows`. The default
+// contains all groups.
+struct KeyRange {
+  std::vector<size_t> key_indexes;
+  std::vector<std::vector<Value>> rows;
+
+  [[nodiscard]] bool is_empty() const { return !key_indexes.empty() && rows.empty(); }
+};
+
+// `query` emits the keys `key_indexes`. Returns a range that contains all its rows.
+KeyRange fetch_key_range(BoundQuery query, std::vector<size_t> key_indexes) {
+  const std::vector<ColumnId> columns = query.plan.root.output_columns;
+  query.plan.root = make_node(LimitOperator{kMaxListedKeyCount}, std::move(query.plan.root));
+  query.plan.root.output_columns = columns;
+  KeyRange range{std::move(key_indexes), fetch_query_rows(std::move(query))};
+  return range.rows.size() < kMaxListedKeyCount ? range : KeyRange();
+}
+
+SignedRows select_key_range(const QueryPlan& plan, SignedRows rows, const KeyRange& range) {
+  for (size_t index = 0; index < range.key_indexes.size(); ++index) {
+    const Expression key = make_column(plan, rows.columns[range.key_indexes[index]]);
+    Expression list = make_operation(ExpressionKind::kInList, kBoolType, {key});
+    for (const std::vector<Value>& row : range.rows) {
+      if (!is_null(row[index])) list.arguments.push_back(make_constant(row[index], key.type));
+    }
+    const size_t value_count = list.arguments.size() - 1;
+    if (value_count == 0) {
+      list = make_is_null(key);
+    } else if (value_count < range.rows.size()) {
+      list = make_operation(ExpressionKind::kOr, kBoolType, {std::move(list), make_is_null(key)});
+    }
+    rows.node = add_filter(std::move(rows.node), {std::move(list)});
+  }
+  return rows;
+}
+
+bool can_list_values(const ViewDefinition& definition, size_t column_index) {
+  return column_index < definition.key_count &&
+         definition.columns[column_index].type.id != TypeId::kOpaque;
+}
+
+using RowBinder = absl::FunctionRef<SignedRows(ViewBinder&)>;
+
+class ViewWriter {
+ public:
+  ViewWriter(const DerivedTable& view, const DistributedSnapshot& target)
+      : view_(view), target_(target), definition_(get_view_definition(view.object_oid)) {}
+
+  uint64_t insert_groups(RowBinder bind_rows, const KeyRange& range = {}) {
+    BoundQuery query;
+    ViewBinder binder(query.plan, query.tables, view_, target_);
+    SignedRows groups = merge_signed_rows(query.plan, *definition_,
+                                          select_key_range(query.plan, bind_rows(binder), range));
+    query.plan.root = std::move(groups.node);
+    query.plan.root.output_columns = std::move(groups.columns);
+    return insert_stored_rows(std::move(query), view_.storage_oid);
+  }
+
+  // `bind_rows` still sees the deleted rows.
+  uint64_t replace_groups(RowBinder bind_rows, const KeyRange& range) {
+    if (range.is_empty()) return 0;
+    BoundQuery query;
+    const PlanNode scan = make_storage_scan(query, view_.storage_oid);
+    query.plan.root = select_key_range(query.plan, {scan, scan.output_columns}, range).node;
+    query.plan.root.output_columns = {scan.output_columns.back()};
+    const uint64_t deleted_row_count = delete_stored_rows(std::move(query), view_.storage_oid);
+    hit_fault_point("derived_after_delete");
+    return deleted_row_count + insert_groups(bind_rows, range);
+  }
+
+  // The query reads no extreme, so it does not raise kStoredExtremeDeleted.
+  [[nodiscard]] KeyRange find_changed_range(RowBinder bind_changes) const {
+    BoundQuery query;
+    ViewBinder binder(query.plan, query.tables, view_, target_);
+    SignedRows changes = bind_changes(binder);
+    std::vector<size_t> key_indexes;
+    std::vector<ColumnId> keys;
+    for (size_t index = 0; index < definition_->key_count; ++index) {
+      if (!can_list_values(*definition_, index)) continue;
+      key_indexes.push_back(index);
+      keys.push_back(changes.columns[index]);
+    }
+    if (keys.empty()) return {};
+    query.plan.root = make_node(AggregateOperator{keys}, std::move(changes.node));
+    query.plan.root.output_columns = keys;
+    return fetch_key_range(std::move(query), std::move(key_indexes));
+  }
+
+  // Returns the values of the first sort column that have many redundant rows.
+  [[nodiscard]] KeyRange find_fragmented_range() const {
+    const auto storage = describe_table(OpenRelation(view_.storage_oid).get());
+    const size_t sort_index =
+        storage->schema.order_by.empty() ? 0 : storage->schema.order_by[0] - 1;
+    if (!can_list_values(*definition_, sort_index)) return {};
+    BoundQuery query;
+    QueryPlan& plan = query.plan;
+    plan.root = make_storage_scan(query, view_.storage_oid);
+    AggregateOperator groups{plan.root.output_columns};
+    groups.keys.resize(definition_->key_count);
+    AggregateOperator ranges{{groups.keys[sort_index]}};
+    const Aggregate total{.function = AggregateFunction::kSum,
+                          .argument = add_unique_aggregate(plan, groups, {}, kInt64Type)};
+    const auto add_multiple = [&](const Aggregate& aggregate, int64_t factor) {
+      const ColumnId count = add_unique_aggregate(plan, ranges, aggregate, kInt64Type);
+      return make_function("int8mul", kInt64Type, {make_column(plan, count), make_int64(factor)});
+    };
+    const Expression is_fragmented =
+        make_comparison(Comparison::kGreaterEqual, add_multiple(total, kRowsPerRedundantRow - 1),
+                        add_multiple({}, kRowsPerRedundantRow));
+    plan.root =
+        add_filter(make_node(ranges, make_node(groups, std::move(plan.root))), {is_fragmented});
+    plan.root.output_columns = ranges.keys;
+    return fetch_key_range(std::move(query), {sort_index});
+  }
+
+ private:
+  const DerivedTable& view_;
+  const DistributedSnapshot& target_;
+  const std::shared_ptr<const ViewDefinition> definition_;
+};
+
+}  // namespace
+
+void fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
+  ViewWriter(view, base).insert_groups(std::mem_fn(&ViewBinder::bind_target_rows));
+}
+
+uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base) {
+  std::vector<Oid> unchanged_oids;
+  for (const DerivedSource& source : view.sources) {
+    if (count_changes(source, {view.base, new_base}).get_total() == 0)
+      unchanged_oids.push_back(source.table_oid);
+  }
+  if (unchanged_oids.size() == view.sources.size()) return 0;
+  const auto bind_changes = [&](ViewBinder& binder) { return binder.bind_changes(unchanged_oids); };
+  ViewWriter writer(view, new_base);
+  try {
+    uint64_t row_count = 0;
+    run_in_subtransaction([&] { row_count = writer.insert_groups(bind_changes); });
+    return row_count;
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate != sqlstate::kStoredExtremeDeleted) throw;
+  }
+  return writer.replace_groups(std::mem_fn(&ViewBinder::bind_target_rows),
+                               writer.find_changed_range(bind_changes));
+}
+
+void fold_view(const DerivedTable& view, FoldExtent extent) {
+  ViewWriter writer(view, view.base);
+  writer.replace_groups(
+      std::mem_fn(&ViewBinder::bind_stored_rows),
+      extent == FoldExtent::kAllGroups ? KeyRange() : writer.find_fragmented_range());
+}
+
+}  // namespace mpp

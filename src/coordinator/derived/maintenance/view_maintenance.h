@@ -1,0 +1,19 @@
+#pragma once
+
+// Writes the rows of an incremental view. Functions throw Error or PostgresError.
+
+#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived/maintenance/maintenance.h"
+
+namespace mpp {
+
+// Inserts the groups that the view has in `base`.
+void fill_view(const DerivedTable& view, const DistributedSnapshot& base);
+
+// Applies the changes of the sources between view.base and `new_base`. Returns the number of
+// inserted and deleted rows.
+uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base);
+
+void fold_view(const DerivedTable& view, FoldExtent extent);
+
+}  // namespace mpp
