@@ -32,3 +32,10 @@ The rejected options were not built.
   continue if no other node can take the shards.
 - **A planned stop** still holds back new writers once the earlier transactions have ended. Without that, overlapping
   transactions would never let it finish.
+
+## Found afterwards
+
+- The check of the timeouts' order also refused an empty machine that replaces one of an existing cluster, a restore, and the
+  addition of a standby. Two fault tests had been given other delays because of it. Those cases now warn, and the tests are as before.
+- A refused stop has already removed the node's followers, and they return only when the open writer has ended. Removing them after
+  the last leadership would avoid that, but a forced stop would then stall their commits. This is open.

@@ -49,11 +49,7 @@ def test_random_faults_violate_no_guarantee(start_cluster):
 
 
 def test_random_failovers_violate_no_guarantee(start_cluster):
-    settings = {
-        "mpp.peer_timeout": f"{PEER_TIMEOUT}s",
-        "mpp.failover_delay": "1s",
-        "mpp.detachment_delay": f"{PEER_TIMEOUT - 0.1}s",
-    }
+    settings = {"mpp.peer_timeout": f"{PEER_TIMEOUT}s", "mpp.failover_delay": "1s"}
     cluster = start_cluster(2, settings, has_mirrors=True)
     injector = FailoverInjector(cluster, SEED, max_pause=3 * PEER_TIMEOUT)
     assert_no_violation(cluster, injector, injector.connection_string)

@@ -182,8 +182,7 @@ def test_pg_promote_commits_nothing_without_the_election(hosts):
 
 
 def test_standby_is_replaced_by_a_machine_with_another_address(tmp_path):
-    settings = {"mpp.promotion_delay": "3s", "mpp.detachment_delay": "1500ms"}
-    with Hosts(tmp_path / "hosts", node_count=3, settings=settings) as hosts:
+    with Hosts(tmp_path / "hosts", node_count=3, settings={"mpp.promotion_delay": "3s"}) as hosts:
         hosts.start()
         create_accounts(hosts)
         replaced = hosts.move_standby("127.0.0.9")

@@ -86,7 +86,6 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
     add_setting(config.settings, setting.substr(0, equals), setting.substr(equals + 1));
     config.option_setting_names.insert(absl::AsciiStrToLower(setting.substr(0, equals)));
   }
-  validate_timeout_order(config, stored);
   return config;
 }
 
@@ -244,7 +243,10 @@ void start_cluster(const Options& options) {
     throw_error("there is no cluster in \"{}\"", directory.string());
   }
   ClusterConfig config = resolve_config(options, stored);
+  // With --config, an empty machine may replace one of an existing cluster, which must start.
+  if (!stored) validate_timeout_order(config, options.config_path.empty() ? nullptr : &config);
   if (stored) {
+    validate_timeout_order(config, &*stored);
     check_running_releases(*stored, directory, options);
     // Release 0.1.0 has no resize, so its stored description is current on every host.
     if (is_format_upgrade_pending(*stored, directory)) check_same_node_count(*stored, config);
