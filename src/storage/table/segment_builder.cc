@@ -68,24 +68,21 @@ std::vector<ColumnNumber> choose_lookup_columns(const NumberedRows& rows,
   return lookup_columns;
 }
 
-// Returns whether the table is distributed and sorted by a string column with many values whose
-// order keys are mostly equal, so that the bounds of the row groups cannot locate a value.
+// Returns whether the table is distributed and sorted by a string column with mostly distinct
+// values, as a copy for lookups is. Its bounds have only 8 bytes, and a row group is slow to
+// decode.
 bool needs_sort_column_index(const NumberedRows& rows, const SegmentDesign& design) {
   if (design.order_by.empty() ||
       design.distribution_columns != std::vector{design.order_by.front()})
     return false;
   const Vector* column = rows.find_column(design.order_by.front());
-  if (column == nullptr || column->row_count <= kRowGroupRowCount ||
+  if (column == nullptr || column->row_count < kSampleRowCount ||
       get_physical_type(column->type_id) != PhysicalType::kString ||
       !has_comparable_bounds(column->type_id))
     return false;
-  std::vector<uint32_t> first_rows;
-  for (uint32_t row = 0; row < column->row_count; row += kRowGroupRowCount)
-    first_rows.push_back(row);
-  const std::vector<int64_t> keys =
-      compute_order_keys(flatten_vector(select_rows(*column, first_rows)));
-  return 2 * absl::flat_hash_set<int64_t>(keys.begin(), keys.end()).size() <= keys.size() &&
-         count_distinct_in_sample(*column) >= kSampleRowCount / 2;
+  const Vector neighbors =
+      slice_rows(*column, (column->row_count - kSampleRowCount) / 2, kSampleRowCount - 1);
+  return count_distinct_in_sample(neighbors) >= kSampleRowCount / 2;
 }
 
 // Dates and then integers are the columns most likely to correlate with the order of insertion.
