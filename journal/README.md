@@ -26,6 +26,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Scanning the changes between two snapshots](change-scans.md)
 - [Matching aggregations against views](view-matching.md)
 - [The catalog of copies and incremental views](derived-catalog.md)
+- [Reading a copy with its difference](reading-copies.md)
 - [UPDATE, DELETE and row locks](row-locks.md)
 - [Commit, recovery and replaced disks](commit-and-recovery.md)
 - [Shards and voting replicas on the data node](shard-replication.md)
