@@ -12,7 +12,7 @@ compared by reasoning; only the chosen ones were built.
 | Planning time | Bind each view for each query | A session keeps a flat pattern per view; only a match binds scans |
 | Partial months | A union of three whole queries, which repeats each dimension join | An append below the joins. Each partial period is an aggregation that is matched again |
 | Changed dimensions | One term per table: 11 joins of 11 tables for the largest report | Assume that tables joined by a unique key are unchanged, test that at run time, and restart with all terms |
-| That test | A further branch of the append: it needs an exchange, and stops join filters | An anti join above the change terms, whose build side fails on any row |
+| That test | A further branch of the append: it needs an exchange, and stops join filters | A mark join above the change terms, whose build side fails on any row. The first version had an anti join, which the optimizer swapped, so an empty term skipped the test |
 
 ## Cases that are easy to get wrong
 
@@ -22,6 +22,24 @@ compared by reasoning; only the chosen ones were built.
 - `GROUP BY` an unconstrained numeric of a dimension could return the 1.0 of an emptied group for 1.00.
 - Integer products are not distributed, since the query's overflow error would disappear.
 - A date's round trip through `timestamptz` changes it in zones that skipped a day, so only UTC removes it.
+
+## Measurements
+
+Jarrow with 10 million rows, 4 nodes and 8 views, on 32 cores with a load average above 60. The times are
+medians of 7 alternating runs, in milliseconds, and differ by up to 1.6x between equal plans. All 84
+results were equal with and without views. They precede the change to a mark join.
+
+| Report | Tables | View |
+|---|---|---|
+| `brand_history` | 16.9 | 8.1 |
+| `trial_balance` | 32.0 | 23.7 |
+| `monthly_revenue` | 15.8 | 12.2 |
+| `facility_trend` | 17.9 | 16.2 |
+| `lane_margin` | 16.0 | 16.9 |
+| `carrier_scorecard` | 10.1 | 10.8 |
+
+The two views of `claims` were not used. Optimization took 0.2 to 0.7 ms longer for the reports without a
+view, and 0.5 to 1.9 ms longer for these.
 
 ## Not built
 

@@ -108,8 +108,14 @@ SignedRows net_changes(QueryPlan& plan, SignedRows changes) {
 void refuse_changes(QueryPlan& plan, SignedRows& term, SignedRows changes) {
   Expression check = make_check(make_is_nonzero(make_column(plan, changes.columns.back())),
                                 sqlstate::kViewSourceChanged);
-  term.node = make_node(JoinOperator{.kind = JoinKind::kAnti}, std::move(term.node),
-                        add_filter(std::move(changes.node), {std::move(check)}));
+  // An anti join could be swapped, and would then skip the test for an empty term. The COALESCE
+  // keeps this join from becoming one.
+  const ColumnId mark = plan.add_column(kBoolType);
+  term.node =
+      make_node(JoinOperator{.kind = JoinKind::kMark, .mark_column = mark}, std::move(term.node),
+                add_filter(std::move(changes.node), {std::move(check)}));
+  term.node = add_filter(std::move(term.node),
+                         {make_coalesce(make_not(make_column(plan, mark)), make_boolean(true))});
 }
 
 }  // namespace
