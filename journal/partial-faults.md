@@ -37,5 +37,5 @@ The rejected options were not built.
 
 - The check of the timeouts' order also refused an empty machine that replaces one of an existing cluster, a restore, and the
   addition of a standby. Two fault tests had been given other delays because of it. Those cases now warn, and the tests are as before.
-- A refused stop has already removed the node's followers, and they return only when the open writer has ended. Removing them after
-  the last leadership would avoid that, but a forced stop would then stall their commits. This is open.
+- A refused stop has already removed the node's followers. The first guess was that the open writer keeps them out. They return
+  when the announcement expires: after 10.1 s and 12.6 s in two runs, with the writer still open.

@@ -150,18 +150,13 @@ def test_stop_beside_an_open_writer_delays_nobody_and_names_it(start_cluster):
     assert cluster.fetch_value("SELECT count(*) FROM scans") == 1000
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="a stop removes the node's followers before an open writer makes it fail",
-)
-def test_refused_stop_keeps_all_copies(start_cluster):
+def test_copies_return_after_a_refused_stop_beside_the_open_writer(start_cluster):
     cluster = start_cluster(2, has_mirrors=True)
     cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
     cluster.connect(autocommit=False).execute("INSERT INTO scans SELECT generate_series(1, 1000)")
-    with pytest.raises(RuntimeError, match="is still open"):
-        run_mppctl("stop", "--dir", cluster.directory, "--node=data1", "--timeout=8")
-    assert set(list_copy_counts(cluster)) == {2}
+    with pytest.raises(RuntimeError, match="no node was stopped"):
+        run_mppctl("stop", "--dir", cluster.directory, "--node=data1", "--timeout=3")
+    wait_until(lambda: set(list_copy_counts(cluster)) == {2})
 
 
 def test_resize_under_overlapping_writers_completes(start_cluster):

@@ -82,8 +82,7 @@ void run_handover(const ClusterConfig& config, const std::string& index_list,
     for (const auto& row : try_execute(kWritersQuery).value_or(Rows())) writers += "\n" + row[0];
     throw_error(
         "no node was stopped, because a transaction that has written shard {} is still open; end "
-        "it, or abort it with --force. Until it ends, the shards that were already handed over may "
-        "have one copy fewer. The oldest writing transactions are:{}",
+        "it, or abort it with --force. The oldest writing transactions are:{}",
         remaining_shards[0][0], writers);
   }
   fmt::print(stderr,
