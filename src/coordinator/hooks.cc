@@ -44,6 +44,7 @@
 #include "coordinator/query/planning/change_expansion.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
+#include "coordinator/query/planning/view_expansion.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 
@@ -117,6 +118,7 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
   redirect_size_functions(as_node(query));
   query = simplify_concurrent_refresh(query);
   const Oid change_function_oid = expand_change_calls(query);
+  const ViewDependencies views = expand_incremental_views(query);
   push_down_target_list(query);
   PlannedStmt* plan = plan_for_parameters(parameters, [&] {
     return plan_with_repeated_functions(query, [&] {
@@ -126,6 +128,8 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
     });
   });
   if (change_function_oid != InvalidOid) add_change_dependencies(plan, change_function_oid);
+  plan->relationOids = list_concat(plan->relationOids, views.relation_oids);
+  plan->dependsOnRole |= views.relation_oids != NIL;
   return plan;
 }
 

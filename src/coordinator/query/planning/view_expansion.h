@@ -1,0 +1,16 @@
+#pragma once
+
+#include "coordinator/query/analysis/postgres_tree.h"
+
+namespace mpp {
+
+struct ViewDependencies {
+  // The expanded views and their sources.
+  List* relation_oids = NIL;
+};
+
+// Replaces each reference of the rewritten `statement` to a populated incremental view by its
+// definition, as PostgreSQL does for a plain view. C-style code.
+ViewDependencies expand_incremental_views(Query* statement);
+
+}  // namespace mpp
