@@ -28,6 +28,7 @@
 #include "coordinator/derived/catalog/write_protection.h"
 #include "coordinator/derived/copy_ddl/copy_statements.h"
 #include "coordinator/derived/view_ddl/view_creation.h"
+#include "coordinator/derived/view_ddl/view_statements.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/replay_wait.h"
 #include "coordinator/failover/result_gate.h"
@@ -145,6 +146,7 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
 void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
                        RelOptInfo* relation) {
   call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
+  refuse_unexpanded_view(*root->simple_rte_array[relation->relid]);
   hide_index_scans(relation_oid, relation);
   if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid);
 }
@@ -263,6 +265,17 @@ void run_postgres_utility(UtilityCall call) {
 
 void run_table_ddl(UtilityCall call) { run_ddl_statement(call, run_postgres_utility); }
 
+void run_adapted_utility(UtilityCall original_call) {
+  adapt_restored_statement(original_call, [](UtilityCall adapted_call) {
+    run_copy_statement(adapted_call, [](UtilityCall call) {
+      adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
+        run_view_creation(ddl_call,
+                          [](UtilityCall other_call) { run_copy_ddl(other_call, run_table_ddl); });
+      });
+    });
+  });
+}
+
 void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      ::QueryEnvironment* environment, DestReceiver* receiver,
@@ -272,17 +285,9 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
   call_cpp(prepare_for_utility_statement);
   prepare_scans_for_ddl(plan->utilityStmt);
   track_utility_run(plan->utilityStmt, [&] {
-    adapt_restored_statement({plan, query_text, is_read_only_tree, context, parameters, environment,
-                              receiver, completion},
-                             [](UtilityCall adapted_call) {
-                               run_copy_statement(adapted_call, [](UtilityCall call) {
-                                 adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-                                   run_view_creation(ddl_call, [](UtilityCall other_call) {
-                                     run_copy_ddl(other_call, run_table_ddl);
-                                   });
-                                 });
-                               });
-                             });
+    run_view_statement({plan, query_text, is_read_only_tree, context, parameters, environment,
+                        receiver, completion},
+                       run_adapted_utility);
   });
 }
 

@@ -130,7 +130,10 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
     return UnusableReason{*reason};
   if (!try_lock_relation(table.object_oid) || !try_lock_relation(table.storage_oid))
     return UnusableReason{"concurrently rebuilt, altered or dropped"};
-  if (!table.is_valid) return UnusableReason{"not built", true};
+  if (!table.is_valid) {
+    const bool is_populated = RelationIsPopulated(OpenRelation(table.object_oid, NoLock).get());
+    return UnusableReason{is_populated ? "not built" : "not populated", is_populated};
+  }
   const OpenRelation storage(table.storage_oid, NoLock);
   if (!is_storage_visible(describe_table(storage.get())->schema.storage_id, reader))
     return UnusableReason{"rewritten after the snapshot"};

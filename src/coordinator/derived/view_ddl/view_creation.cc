@@ -3,6 +3,7 @@
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/maintenance/maintenance.h"
+#include "coordinator/derived/view_ddl/view_label.h"
 #include "coordinator/derived/view_definition/view_analysis.h"
 #include "postgres/postgres_objects.h"
 
@@ -11,6 +12,7 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/pg_type_d.h"
 #include "commands/defrem.h"
+#include "commands/matview.h"
 #include "executor/executor.h"
 #include "parser/parsetree.h"
 #include "utils/lsyscache.h"
@@ -103,6 +105,17 @@ void register_incremental_view(Oid view_oid, const PlacementOptions& options) {
                                   choose_placement(OpenRelation(view_oid).get(), *query, options)};
   const Oid storage_oid = create_derived_view(view_oid, source_oids, storage).storage_oid;
   check_placement(OpenRelation(storage_oid).get(), storage.placement);
+  write_view_label(OpenRelation(view_oid).get(), options);
+}
+
+void refresh_incremental_view(Oid view_oid, bool is_populated) {
+  lock_derived_table(view_oid);
+  if (RelationIsPopulated(OpenRelation(view_oid).get()) != is_populated) {
+    const OpenRelation view(view_oid, AccessExclusiveLock);
+    call_postgres([&] { SetMatViewPopulatedState(view.get(), is_populated); });
+  }
+  if (is_populated) return build_derived_table(view_oid);
+  reset_derived_table(view_oid);
 }
 
 void run_view_creation(UtilityCall call, UtilityStage next_stage) {
@@ -125,7 +138,7 @@ void run_view_creation(UtilityCall call, UtilityStage next_stage) {
     });
     if (view_oid == InvalidOid) return;
     register_incremental_view(view_oid, options);
-    if (needs_build) build_derived_table(view_oid);
+    if (needs_build) refresh_incremental_view(view_oid, /*is_populated=*/true);
   });
 }
 

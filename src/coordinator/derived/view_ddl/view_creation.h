@@ -9,6 +9,9 @@ namespace mpp {
 // Throws Error or PostgresError.
 void register_incremental_view(Oid view_oid, const PlacementOptions& options);
 
+// Builds the view, or makes it unreadable and releases its base. Throws Error or PostgresError.
+void refresh_incremental_view(Oid view_oid, bool is_populated);
+
 // Runs CREATE MATERIALIZED VIEW ... WITH (mpp.incremental), and passes on any other statement.
 // Reports errors with ereport.
 void run_view_creation(UtilityCall call, UtilityStage next_stage);

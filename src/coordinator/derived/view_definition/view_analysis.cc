@@ -35,6 +35,7 @@ void check_clauses(Query& query) {
   const FunctionProperties functions = analyze_expression(&query);
   const std::pair<bool, const char*> features[] = {
       {query.setOperations != nullptr, "UNION, INTERSECT or EXCEPT"},
+      {query.jointree->fromlist == NIL, "a query without a table"},
       {query.cteList != NIL, "WITH"},
       {query.hasSubLinks, "a subquery"},
       {query.hasWindowFuncs, "a window function"},

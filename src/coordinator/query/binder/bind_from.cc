@@ -10,6 +10,7 @@
 extern "C" {
 #include "catalog/pg_type.h"
 #include "optimizer/prep.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -266,7 +267,9 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
     scope.columns[{index, position + 1}] = select.columns[position];
   }
   if (entry->security_barrier) {
-    bound_.has_security_barrier_view = true;
+    // The barrier of an incremental view is above its aggregation, which stored rows may replace.
+    bound_.has_security_barrier_view |=
+        call_postgres([&] { return get_rel_relkind(entry->relid); }) != RELKIND_MATVIEW;
     add_barrier(select.node);
   }
   return std::move(select.node);

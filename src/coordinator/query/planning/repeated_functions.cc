@@ -12,6 +12,7 @@
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/scan_reduction.h"
+#include "coordinator/query/planning/view_expansion.h"
 #include "postgres/subtransaction.h"
 
 extern "C" {
@@ -122,7 +123,7 @@ class CallSearch {
   }
 
   [[nodiscard]] RepeatedFunctions list_repeated_functions() const {
-    RepeatedFunctions result;
+    RepeatedFunctions result{view_reader_oids_};
     absl::flat_hash_map<const FuncExpr*, List*> folded_arguments;
     const auto get_arguments = [&](const FuncExpr* call) {
       if (!folded_arguments.contains(call)) folded_arguments[call] = fold_arguments(*call);
@@ -154,6 +155,10 @@ class CallSearch {
       return false;
     Query* body = find_inlined_body(entry, *call);
     if (body == nullptr) return false;
+    call_postgres([&] {
+      if (expand_incremental_views(body).relation_oids != NIL)
+        view_reader_oids_ = lappend_oid(view_reader_oids_, call->funcid);
+    });
     enclosing_oids_.push_back(call->funcid);
     const size_t locking_call_count = locking_calls_.size();
     const bool is_distributed =
@@ -175,6 +180,8 @@ class CallSearch {
   absl::flat_hash_set<const FuncExpr*> locking_calls_;
   // The functions whose bodies are being searched; one may be recursive.
   std::vector<Oid> enclosing_oids_;
+  // The functions whose bodies name an incremental view.
+  List* view_reader_oids_ = NIL;
 };
 
 }  // namespace

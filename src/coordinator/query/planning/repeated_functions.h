@@ -1,7 +1,8 @@
 #pragma once
 
 // PostgreSQL inlines a stable SQL function in FROM, whose query then has no repeatable order. That
-// must not happen if the statement has another call that could get other rows. C-style code.
+// must not happen if the statement has another call that could get other rows, or if the body
+// names an incremental view, which would not be expanded. C-style code.
 
 #include <absl/functional/function_ref.h>
 

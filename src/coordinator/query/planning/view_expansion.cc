@@ -1,10 +1,11 @@
 #include "coordinator/query/planning/view_expansion.h"
 
 #include "coordinator/derived/catalog/derived_lookup.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
-#include "access/table.h"
 #include "access/sysattr.h"
+#include "access/table.h"
 #include "parser/parse_relation.h"
 #include "rewrite/prs2lock.h"
 #include "rewrite/rewriteHandler.h"
@@ -15,6 +16,15 @@ extern "C" {
 // This file is C-style code: no frame holds an object with a destructor.
 namespace mpp {
 namespace {
+
+// PostgreSQL refuses writes and row locks, and the scan of a view that is not populated.
+bool needs_expansion(const RangeTblEntry& entry) {
+  return entry.rtekind == RTE_RELATION && entry.relkind == RELKIND_MATVIEW &&
+         entry.rellockmode == AccessShareLock && call_cpp([&] {
+           return is_derived_table(entry.relid) &&
+                  RelationIsPopulated(OpenRelation(entry.relid).get());
+         });
+}
 
 void expand_entry(RangeTblEntry& entry, Relation view, ViewDependencies& dependencies) {
   // The relcache has made the view's owner the checkAsUser of the rule's tables.
@@ -41,20 +51,16 @@ bool reads_system_column(const Query& query, RangeTblEntry& entry) {
   return first_member >= 0 && first_member + FirstLowInvalidHeapAttributeNumber < 0;
 }
 
-void expand_if_incremental(const Query& query, RangeTblEntry& entry, ViewDependencies& dependencies) {
-  // PostgreSQL refuses writes and row locks, and the scan of a view that is not populated.
-  if (entry.rtekind != RTE_RELATION || entry.relkind != RELKIND_MATVIEW ||
-      entry.rellockmode != AccessShareLock ||
-      !call_cpp([&] { return is_derived_table(entry.relid); })) {
-    return;
-  }
+void expand_if_incremental(const Query& query, RangeTblEntry& entry,
+                           ViewDependencies& dependencies) {
+  if (!needs_expansion(entry)) return;
   Relation view = table_open(entry.relid, AccessShareLock);
   if (entry.tablesample != nullptr || reads_system_column(query, entry)) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("incremental view \"%s\" has no row versions", RelationGetRelationName(view)),
             errdetail("It supports neither system columns, TABLESAMPLE nor change scans."));
   }
-  if (RelationIsPopulated(view)) expand_entry(entry, view, dependencies);
+  expand_entry(entry, view, dependencies);
   table_close(view, NoLock);
 }
 
@@ -63,7 +69,7 @@ bool expand_views(Node* node, void* context) {
   if (!IsA(node, Query)) return expression_tree_walker_impl(node, expand_views, context);
   auto* query = as<Query>(node);
   foreach_node(RangeTblEntry, entry, query->rtable)
-    expand_if_incremental(*query, *entry, *as<ViewDependencies>(context));
+      expand_if_incremental(*query, *entry, *as<ViewDependencies>(context));
   return query_tree_walker_impl(query, expand_views, context, 0);
 }
 
@@ -73,6 +79,13 @@ ViewDependencies expand_incremental_views(Query* statement) {
   ViewDependencies dependencies;
   expand_views(as_node(statement), &dependencies);
   return dependencies;
+}
+
+void refuse_unexpanded_view(const RangeTblEntry& entry) {
+  if (!needs_expansion(entry)) return;
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("incremental view \"%s\" cannot be read by this inlined function",
+                 entry.eref->aliasname));
 }
 
 }  // namespace mpp

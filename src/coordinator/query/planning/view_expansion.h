@@ -13,4 +13,7 @@ struct ViewDependencies {
 // definition, as PostgreSQL does for a plain view. C-style code.
 ViewDependencies expand_incremental_views(Query* statement);
 
+// Raises an error if PostgreSQL is about to plan a read of an incremental view's own, empty table.
+void refuse_unexpanded_view(const RangeTblEntry& entry);
+
 }  // namespace mpp
