@@ -25,6 +25,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Retained snapshots](retained-snapshots.md)
 - [Scanning the changes between two snapshots](change-scans.md)
 - [Matching aggregations against views](view-matching.md)
+- [Reading an incremental view by name](named-views.md)
 - [The catalog of copies and incremental views](derived-catalog.md)
 - [Reading a copy with its difference](reading-copies.md)
 - [UPDATE, DELETE and row locks](row-locks.md)

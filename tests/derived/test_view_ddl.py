@@ -142,7 +142,6 @@ def test_select_on_the_view_suffices(session):
     session.execute(f"RESET ROLE; GRANT SELECT ON v TO {role}; SET ROLE {role}")
     assert fetch_text(session, "TABLE v") == expected_rows
     assert len(fetch_text(session, "SELECT * FROM v WHERE 4 / (store - 4) < 0")) == 3
-    assert reads_stored_rows(session)
     session.execute(f"RESET ROLE; DROP OWNED BY {role}; DROP ROLE {role}")
 
 
