@@ -112,3 +112,9 @@ def test_storage_table_does_not_bypass_row_security(connection):
         with connection.transaction():
             connection.execute("SET LOCAL ROLE pg_read_all_data")
             assert connection.execute(f"SELECT FROM {relation}").rowcount == 0
+
+
+def test_query_does_not_wait_for_a_pruned_partition(connection, connect):
+    connection.execute(f"{PARTITIONED_TABLE}; {CREATE_COPY}; SET lock_timeout = '10s'")
+    connect().execute("BEGIN; TRUNCATE t2")
+    assert connection.execute(f"{COPY_ROWS} WHERE id BETWEEN 1 AND 9").rowcount == 9

@@ -55,6 +55,8 @@ std::optional<std::string> find_security_reason(const DerivedTable& table) {
 std::optional<std::string> find_rejection_reason(const std::optional<DerivedTable>& table,
                                                  Snapshot reader) {
   if (!table) return "newer than the snapshot";
+  // The query may have pruned that partition.
+  if (!try_lock_sources(*table)) return "a partition is locked";
   if (std::optional<std::string> reason = find_security_reason(*table)) return reason;
   if (std::optional<UnusableReason> reason = find_unusable_reason(*table, reader))
     return std::move(reason->text);

@@ -9,6 +9,7 @@
 extern "C" {
 #include "access/attmap.h"
 #include "catalog/pg_inherits.h"
+#include "storage/lmgr.h"
 #include "utils/lsyscache.h"
 }
 
@@ -44,6 +45,18 @@ bool has_replaced_column(const SourceMember& recorded, const SourceMember& curre
 }
 
 }  // namespace
+
+bool try_lock_sources(const DerivedTable& table) {
+  return call_postgres([&] {
+    for (const DerivedSource& source : table.sources) {
+      const List* member_oids = find_all_inheritors(source.table_oid, NoLock, nullptr);
+      foreach_oid(member_oid, member_oids) {
+        if (!ConditionalLockRelationOid(member_oid, AccessShareLock)) return false;
+      }
+    }
+    return true;
+  });
+}
 
 SourceInspection inspect_source(Oid table_oid) {
   const OpenRelation table(table_oid);

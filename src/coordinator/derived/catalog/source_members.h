@@ -15,6 +15,9 @@ struct SourceInspection {
   std::optional<std::string> unsupported_reason;
 };
 
+// Returns false instead of waiting for the lock of a source or a partition.
+bool try_lock_sources(const DerivedTable& table);
+
 SourceInspection inspect_source(Oid table_oid);
 
 // Returns why the changes of `current` since `base` do not lead from the rows that `recorded` has

@@ -3,13 +3,13 @@
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
+#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/worker_process.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
-#include "catalog/pg_inherits.h"
 #include "storage/lmgr.h"
 #include "utils/guc.h"
 }
@@ -69,18 +69,6 @@ void define_maintenance_settings() {
       "Beyond it, the copy or view becomes invalid. -1 disables the limit.",
       &settings.retention_limit_kilobytes, settings.retention_limit_kilobytes, -1, INT_MAX,
       PGC_SIGHUP, GUC_UNIT_KB, nullptr, nullptr, nullptr);
-}
-
-bool try_lock_sources(const DerivedTable& table) {
-  return call_postgres([&] {
-    for (const DerivedSource& source : table.sources) {
-      const List* member_oids = find_all_inheritors(source.table_oid, NoLock, nullptr);
-      foreach_oid(member_oid, member_oids) {
-        if (!ConditionalLockRelationOid(member_oid, AccessShareLock)) return false;
-      }
-    }
-    return true;
-  });
 }
 
 std::optional<DerivedTable> try_lock_derived_table(Oid object_oid) {

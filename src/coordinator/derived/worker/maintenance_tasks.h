@@ -22,9 +22,8 @@ struct MaintenanceSettings {
 const MaintenanceSettings& get_maintenance_settings();
 void define_maintenance_settings();
 
-// These two fail instead of waiting for DDL or for other maintenance, which would delay all other
-// tables. They throw Error or PostgresError.
-bool try_lock_sources(const DerivedTable& table);
+// Fails instead of waiting for DDL or for other maintenance, which would delay all other
+// tables. Throws Error or PostgresError.
 std::optional<DerivedTable> try_lock_derived_table(Oid object_oid);
 
 // As try_advance_derived_table(), as the only work of its transaction. Records the duration.

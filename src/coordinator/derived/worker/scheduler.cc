@@ -7,6 +7,7 @@
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
+#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/maintenance/change_counts.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "coordinator/derived/worker/worker_process.h"
