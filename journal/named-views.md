@@ -20,9 +20,9 @@ materialized view's own table is empty. None of the choices below was timed.
 
 A stored materialized view never shows the rows that its `WHERE` removes. An expanded one could, to a
 function that is pushed below the aggregation. The expansion is therefore a security barrier for roles
-without the owner's privileges. A barrier normally disables matching for a role that cannot read the
-tables, which is the usual reader of a view. This barrier is exempt, because it lies above the whole
-aggregation that the stored rows replace.
+without the owner's privileges. The binder does not count its tables as having hidden rows, because it
+lies above the whole aggregation. That was expected to allow matching, but `view_matching.cc` also stops
+at every barrier operator, so these roles get correct results from the tables.
 
 ## Dumps
 
