@@ -45,9 +45,6 @@ std::optional<std::string> find_security_reason(const DerivedTable& table) {
     if (call_postgres([&] { return check_enable_rls(source.table_oid, InvalidOid, true); }) ==
         RLS_ENABLED)
       return fmt::format("\"{}\" has row security", name);
-    if (!call_postgres(
-            [&] { return has_privs_of_role(table.owner_oid, relation->rd_rel->relowner); }))
-      return fmt::format("its owner does not own \"{}\"", name);
   }
   return std::nullopt;
 }
@@ -115,6 +112,16 @@ std::vector<DerivedTable> list_derived_tables(Snapshot reader) {
   return tables;
 }
 
+std::optional<std::string> find_ownership_reason(const DerivedTable& table) {
+  for (const DerivedSource& source : table.sources) {
+    const OpenRelation relation(source.table_oid);
+    if (!call_postgres(
+            [&] { return has_privs_of_role(table.owner_oid, relation->rd_rel->relowner); }))
+      return fmt::format("its owner does not own \"{}\"", RelationGetRelationName(relation));
+  }
+  return std::nullopt;
+}
+
 std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Snapshot reader) {
   std::vector<DerivedSource> sources;
   for (const DerivedSource& recorded : table.sources) {
@@ -127,6 +134,7 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
     if (inspection.unsupported_reason) return UnusableReason{*inspection.unsupported_reason};
     sources.push_back(std::move(inspection.source));
   }
+  if (auto reason = find_ownership_reason(table)) return UnusableReason{*reason};
   const bool is_copy = table.kind == DerivedKind::kCopy;
   if (auto reason = is_copy ? find_missing_identity(sources.front().table_oid) : std::nullopt)
     return UnusableReason{*reason};

@@ -49,5 +49,8 @@ struct UnusableReason {
 // the sources, their partitions, the object and the storage table are locked. Waits only for the
 // locks of the sources and their partitions.
 std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Snapshot reader);
+// Returns a reason if `table.owner_oid` lacks the privileges of a source's owner. Maintenance must
+// not read that source: it checks no grant or policy, and its error messages can contain values.
+std::optional<std::string> find_ownership_reason(const DerivedTable& table);
 
 }  // namespace mpp

@@ -44,6 +44,12 @@ void record_base(Oid object_oid, uint64_t unfolded_row_count) {
 
 void build_derived_table(Oid object_oid) {
   const DerivedTable table = reset_derived_table(object_oid);
+  if (const std::optional<std::string> reason = find_ownership_reason(table)) {
+    const std::string message =
+        fmt::format("\"{}\" stores no rows, because {}", table.name, *reason);
+    call_postgres([&] { ereport(WARNING, errmsg("%s", message.c_str())); });
+    return;
+  }
   const MaintenanceScope scope(table.owner_oid);
   if (can_have_rows(table))
     (table.kind == DerivedKind::kView ? fill_view : fill_copy)(table, scope.get_base());

@@ -13,15 +13,18 @@
 
 extern "C" {
 #include "optimizer/optimizer.h"
+#include "pgtime.h"
 #include "rewrite/prs2lock.h"
 #include "utils/inval.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
 namespace {
 
 // The stored columns depend only on the query. NOT NULL constraints affect
-// StoredColumn::count_index.
+// StoredColumn::count_index. Bound expressions also contain the members of enum types, and the hash
+// of the session's time zone.
 std::map<Oid, std::shared_ptr<const ViewDefinition>> cached_definitions;
 
 void invalidate_definitions(Datum /*argument*/, Oid relation_oid) {
@@ -45,6 +48,7 @@ void check_clauses(Query& query) {
       {query.limitCount != nullptr || query.limitOffset != nullptr, "LIMIT or OFFSET"},
       {!query.hasAggs && query.groupClause == NIL, "a query without GROUP BY or an aggregate"},
       {functions.is_mutable(), "an expression that is not immutable"},
+      {!functions.read_settings.is_empty(), "an expression that depends on a setting"},
       {functions.is_user_defined, "a user-defined function"}};
   for (const auto& [is_used, name] : features) {
     if (is_used) throw UnsupportedQuery(name);
@@ -214,11 +218,18 @@ AnalyzedView analyze_view_query(Query* query) {
 }
 
 std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid) {
+  static const pg_tz* cached_time_zone = nullptr;
+  if (std::exchange(cached_time_zone, session_timezone) != session_timezone)
+    cached_definitions.clear();
   if (const auto entry = cached_definitions.find(view_oid); entry != cached_definitions.end())
     return entry->second;
   static bool is_callback_registered = false;
   if (!std::exchange(is_callback_registered, true)) {
-    call_postgres([] { CacheRegisterRelcacheCallback(invalidate_definitions, 0); });
+    call_postgres([] {
+      CacheRegisterRelcacheCallback(invalidate_definitions, 0);
+      CacheRegisterSyscacheCallback(
+          ENUMOID, [](Datum, int, uint32) { cached_definitions.clear(); }, 0);
+    });
   }
   auto definition = std::make_shared<const ViewDefinition>(
       analyze_view_query(get_view_query(view_oid)).definition);
