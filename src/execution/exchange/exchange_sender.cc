@@ -46,6 +46,9 @@ struct SenderState {
   // The position of this process among `receivers`, or SIZE_MAX.
   size_t local_index = SIZE_MAX;
   std::atomic<uint64_t> row_count = 0;
+  // By partition; empty unless exchange.is_for_copy.
+  std::vector<std::atomic<size_t>> difference_byte_counts;
+  size_t max_difference_byte_count = 0;
 
   // The rows that finished writers had not sent. They are merged into the last messages.
   Mutex mutex;
@@ -58,6 +61,14 @@ struct SenderState {
                 : exchange.kind == ExchangeKind::kBroadcast ? sqlstate::kBroadcastLimitExceeded
                                                             : sqlstate::kGatherLimitExceeded,
                 "an exchange has more than max_row_count ({}) rows", exchange.max_row_count);
+  }
+  void count_difference_bytes(const Batch& rows, size_t partition_index) {
+    if (!exchange.is_for_copy || (difference_byte_counts[partition_index] +=
+                                  rows.get_byte_count()) <= max_difference_byte_count)
+      return;
+    throw_error(sqlstate::kCopyLimitExceeded,
+                "the difference of a copy has more than {} bytes for one receiver",
+                max_difference_byte_count);
   }
   [[nodiscard]] size_t get_stream_index(size_t receiver_index) const {
     return receiver_index - (receiver_index > local_index ? 1 : 0);
@@ -206,6 +217,7 @@ class ExchangeWriter final : public PipelineWriter {
   }
 
   void add_rows(Batch rows, size_t partition_index) {
+    state_.count_difference_bytes(rows, partition_index);
     if (!list_streams(partition_index).empty()) {
       unsent_rows_[partition_index].row_count += rows.row_count;
       encode_batch(rows, unsent_rows_[partition_index].payload);
@@ -259,6 +271,15 @@ class SenderOperator final : public ExchangeSender {
     }
     const QueryEnvironment& environment = slice.query.environment;
     state_.receivers = get_receivers(exchange, environment.node_index);
+    if (exchange.is_for_copy) {
+      // A scan refuses rows of twice this fraction of its memory limit, but other nodes may have
+      // returned rows by then. A sender's error precedes all scans, so the query can restart.
+      constexpr size_t kMemoryLimitDivisor = 16;
+      state_.difference_byte_counts = std::vector<std::atomic<size_t>>(exchange.receivers.size());
+      state_.max_difference_byte_count =
+          slice.get_operator_context(node).memory_budget.get_root_limit_bytes() /
+          kMemoryLimitDivisor / exchange.senders.size();
+    }
     std::vector<Address> receivers = get_remote_addresses(environment, state_.receivers);
     if (receivers.size() < state_.receivers.size()) {
       state_.local_queue = slice.query.local_queues.at(node.id);
