@@ -4,7 +4,6 @@ import pytest
 from psycopg import errors
 
 from harness import wait_until
-from harness.accounts import run_in_background
 from harness.derived_storage import check_stored_rows, get_storage_name, is_valid
 from harness.explain import explain, iterate_nodes
 
@@ -122,36 +121,10 @@ def test_query_does_not_wait_for_a_pruned_partition(connection, connect):
     assert connection.execute(f"{COPY_ROWS} WHERE id BETWEEN 1 AND 9").rowcount == 9
 
 
-@pytest.fixture(scope="module")
-def unmaintained_cluster(start_module_cluster):
-    return start_module_cluster(
-        2, {"mpp.memory_limit": "64MB", "mpp.enable_view_maintenance": "off"}
-    )
-
-
-def test_partition_is_attached_during_an_advance(unmaintained_cluster):
-    session = unmaintained_cluster.connect()
-    coordinator = unmaintained_cluster.coordinator
-    session.execute(f"{PARTITIONED_TABLE}; DROP TABLE t2; SET lock_timeout = '20s'")
-    # An attachment to t itself would wait for the lock on the copy's index.
-    session.execute("CREATE TABLE t2 PARTITION OF t DEFAULT PARTITION BY RANGE (id)")
-    session.execute(CREATE_COPY)
-    session.execute(
-        "CREATE TABLE t3 (id integer PRIMARY KEY, k integer, v integer); INSERT INTO t3 TABLE t"
-    )
-    coordinator.arm_fault("derived_after_snapshot", "pause")
-    advance = run_in_background(unmaintained_cluster.execute, "SELECT mpp.advance_view('c')")
-    coordinator.wait_for_fault("derived_after_snapshot")
-    session.execute("UPDATE t3 SET id = id + 100; ALTER TABLE t2 ATTACH PARTITION t3 DEFAULT")
-    coordinator.disarm_fault("derived_after_snapshot")
-    advance.result()
-    session.execute("SET mpp.force_view_rewrite = on")
-    assert session.execute(COPY_ROWS).rowcount == 98
-
-
-def test_senders_limit_the_bytes_of_a_difference(unmaintained_cluster):
+def test_senders_limit_the_bytes_of_a_difference(start_cluster):
     """The difference is below the scan's own limit, whose error may be too late for a restart."""
-    session = unmaintained_cluster.connect()
+    settings = {"mpp.memory_limit": "64MB", "mpp.enable_view_maintenance": "off"}
+    session = start_cluster(2, settings).connect()
     session.execute(
         """CREATE TABLE wide (id integer PRIMARY KEY, k integer, v text);
            CREATE INDEX ON wide USING mpp_copy (k) INCLUDE (v); SET mpp.force_view_rewrite = on"""

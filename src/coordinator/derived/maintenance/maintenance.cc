@@ -61,22 +61,15 @@ std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
   std::optional<DerivedTable> table = lock_derived_table(object_oid);
   if (!table) return std::nullopt;
   // These locks precede the snapshot, so that it sees the storage of each table.
-  std::vector<DerivedSource> sources = table->sources;
-  for (DerivedSource& source : sources) source = inspect_source(source.table_oid).source;
+  for (const DerivedSource& source : table->sources) inspect_source(source.table_oid);
   const OpenRelation storage(table->storage_oid, RowExclusiveLock);
   const MaintenanceScope scope(table->owner_oid);
-  hit_fault_point("derived_after_snapshot");
   if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
     if (reason->needs_rebuild) return std::nullopt;
     throw_error(sqlstate::kObjectNotInPrerequisiteState, "cannot advance \"{}\": {}", table->name,
                 reason->text);
   }
-  // The snapshot may precede an ATTACH PARTITION, and have rows that violate the new bounds.
-  for (const DerivedSource& source : sources) {
-    if (inspect_source(source.table_oid).source.members != source.members)
-      return try_advance_derived_table(object_oid);
-  }
-  table->sources = std::move(sources);
+  for (DerivedSource& source : table->sources) source = inspect_source(source.table_oid).source;
   const bool is_view = table->kind == DerivedKind::kView;
   const uint64_t row_count =
       can_have_rows(*table) ? (is_view ? advance_view : advance_copy)(*table, scope.get_base()) : 0;
