@@ -74,3 +74,27 @@ def test_maintenance_does_not_read_the_table_of_another_owner(connection):
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match='does not own "t"'):
         connection.execute("SELECT mpp.advance_view('v')")
     connection.execute(f"RESET ROLE; DROP OWNED BY {role}; DROP ROLE {role}")
+
+
+def test_time_zones_that_may_be_abbreviations_are_refused(connection):
+    connection.execute("CREATE TABLE t (id integer, paid_at timestamptz, zone text)")
+    for key in [
+        "paid_at AT TIME ZONE 'CST'",
+        "paid_at AT TIME ZONE zone",
+        "date_trunc('day', paid_at, 'CST')",
+        "paid_at AT TIME ZONE 'UTC' AT TIME ZONE 'CST'",
+    ]:
+        with pytest.raises(errors.FeatureNotSupported, match="a time zone"):
+            connection.execute(CREATE + f"SELECT count(*) FROM t GROUP BY {key}")
+    keys = "paid_at AT TIME ZONE 'utc', paid_at AT TIME ZONE INTERVAL '2 hours'"
+    connection.execute(CREATE + f"SELECT count(*) FROM t GROUP BY {keys}")
+
+
+def test_advance_despite_an_error_for_rows_that_never_coexisted(connection):
+    connection.execute("CREATE TABLE a (id integer, x integer); INSERT INTO a VALUES (1, 2)")
+    connection.execute("CREATE TABLE b (id integer, y integer); INSERT INTO b VALUES (1, 1)")
+    connection.execute(CREATE + "SELECT sum(10 / (x - y)) FROM a JOIN b USING (id)")
+    with connection.transaction():
+        connection.execute("UPDATE a SET x = 1; UPDATE b SET y = 2")
+    connection.execute("SELECT mpp.advance_view('v')")
+    assert fetch_stored_view(connection) == [(-10,)]

@@ -6,6 +6,7 @@
 #include "coordinator/derived/maintenance/maintenance_query.h"
 #include "coordinator/derived/view_definition/view_binding.h"
 #include "coordinator/query/binder/plan_builder.h"
+#include "coordinator/query/evaluation_error.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
 
@@ -137,13 +138,7 @@ class ViewWriter {
   const std::shared_ptr<const ViewDefinition> definition_;
 };
 
-}  // namespace
-
-void fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
-  ViewWriter(view, base).insert_groups(std::mem_fn(&ViewBinder::bind_target_rows));
-}
-
-uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base) {
+uint64_t absorb_changes(const DerivedTable& view, const DistributedSnapshot& new_base) {
   std::vector<Oid> unchanged_oids;
   for (const DerivedSource& source : view.sources) {
     if (count_changes(source, {view.base, new_base}).get_total() == 0)
@@ -161,6 +156,26 @@ uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_b
   }
   return writer.replace_groups(std::mem_fn(&ViewBinder::bind_target_rows),
                                writer.find_changed_range(bind_changes));
+}
+
+}  // namespace
+
+void fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
+  ViewWriter(view, base).insert_groups(std::mem_fn(&ViewBinder::bind_target_rows));
+}
+
+uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base) {
+  if (get_view_definition(view.object_oid)->sources.size() == 1)
+    return absorb_changes(view, new_base);
+  try {
+    uint64_t row_count = 0;
+    run_in_subtransaction([&] { row_count = absorb_changes(view, new_base); });
+    return row_count;
+  } catch (const Error& error) {
+    if (!is_evaluation_error(error)) throw;
+  }
+  // A change term joins rows of two snapshots, so its error may not occur at `new_base`.
+  return ViewWriter(view, new_base).replace_groups(std::mem_fn(&ViewBinder::bind_target_rows), {});
 }
 
 void fold_view(const DerivedTable& view, FoldExtent extent) {

@@ -15,6 +15,7 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "pgtime.h"
 #include "rewrite/prs2lock.h"
+#include "utils/builtins.h"
 #include "utils/inval.h"
 #include "utils/syscache.h"
 }
@@ -53,6 +54,19 @@ void check_clauses(Query& query) {
   for (const auto& [is_used, name] : features) {
     if (is_used) throw UnsupportedQuery(name);
   }
+}
+
+// These functions are declared immutable, but TimeZone and timezone_abbreviations determine the
+// offset of an abbreviation such as 'CST'.
+void check_time_zone_argument(const FuncExpr& call) {
+  if (!get_builtin_symbol(call.funcid).ends_with("_zone")) return;
+  const auto* zone =
+      as<Const>(list_length(call.args) == 2 ? linitial(call.args) : llast(call.args));
+  if (IsA(zone, Const) && !zone->constisnull) {
+    const char* name = call_postgres([&] { return TextDatumGetCString(zone->constvalue); });
+    if (strchr(name, '/') != nullptr || pg_strcasecmp(name, "UTC") == 0) return;
+  }
+  throw UnsupportedQuery("a time zone other than 'UTC' or a constant like 'Europe/Paris'");
 }
 
 class ViewAnalyzer {
@@ -111,6 +125,7 @@ class ViewAnalyzer {
     node = call_postgres([&] { return flatten_join_alias_vars(nullptr, query_, node); });
     visit_descendants(node, [&](Node* part, Index) {
       if (IsA(part, Var)) add_source_column(*as<Var>(part));
+      if (IsA(part, FuncExpr)) check_time_zone_argument(*as<FuncExpr>(part));
       if (IsA(part, CoerceToDomain)) throw UnsupportedQuery("a cast to a domain");
     });
     return binder_.bind_row_expression(node, is_condition, scope_);
