@@ -31,6 +31,12 @@ def parse_arguments() -> argparse.Namespace:
     recorder = commands.add_parser("record", help="replaces the schema history_check")
     recorder.add_argument("connection_string")
     recorder.add_argument("--output", type=Path, required=True)
+    recorder.add_argument(
+        "--derived-tables",
+        dest="has_derived_tables",
+        action="store_true",
+        help="add a copy and incremental views",
+    )
     checker = commands.add_parser("check")
     checker.add_argument("path", type=Path)
     for command, defaults, arguments in (

@@ -13,7 +13,7 @@ from pathlib import Path
 from history.client import Client
 from history.events import EventLog, Header
 from history.readers import Reader
-from history.schema import make_schema_script
+from history.schema import DERIVED_TABLES_SCRIPT, make_schema_script
 from history.writer import Writer
 
 # After an outage, a writer makes up for at most this many seconds of its schedule.
@@ -42,6 +42,7 @@ class RecorderOptions:
     timeout: float = 120
     recovery_timeout: float = 300
     seed: int = 1
+    has_derived_tables: bool = False
 
 
 def run_session(options: RecorderOptions, end_time: float, index: int, client: Client) -> None:
@@ -80,6 +81,8 @@ def run_clients(options: RecorderOptions, tasks: list[Callable[[Client], None]])
 
 def create_tables(options: RecorderOptions, client: Client) -> None:
     client.execute(make_schema_script(options.writer_count))
+    if options.has_derived_tables:
+        client.execute(DERIVED_TABLES_SCRIPT)
 
 
 def read_final_state(options: RecorderOptions, client: Client) -> None:

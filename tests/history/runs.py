@@ -43,6 +43,7 @@ def record_in_background(
     duration: float,
     seed: int = 1,
     connection_string: str | None = None,
+    has_derived_tables: bool = False,
 ) -> Iterator[Path]:
     """Yields the history's path, and waits for the recorder. The block must end all faults."""
     options = RecorderOptions(
@@ -53,6 +54,7 @@ def record_in_background(
         process_count=2,
         recovery_timeout=60,
         seed=seed,
+        has_derived_tables=has_derived_tables,
     )
     prepare_history(options)
     recording = run_in_background(record_workload, options)

@@ -42,6 +42,15 @@ def make_schema_script(writer_count: int) -> str:
         INSERT INTO accounts VALUES {accounts}"""
 
 
+# The summary queries match these.
+DERIVED_TABLES_SCRIPT = """
+    CREATE INDEX entries_by_account ON entries USING mpp_copy (account_id) INCLUDE (amount);
+    CREATE MATERIALIZED VIEW entry_totals WITH (mpp.incremental) AS
+        SELECT writer_id, count(*), sum(amount) FROM entries GROUP BY 1;
+    CREATE MATERIALIZED VIEW account_totals WITH (mpp.incremental) AS
+        SELECT weight, sum(balance) AS balance, sum(version) AS version FROM accounts GROUP BY 1"""
+
+
 def make_summary_queries(writer_count: int) -> list[str]:
     """Each query returns rows (label, first value, second value); see TOTAL_NAMES."""
     return [

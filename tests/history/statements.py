@@ -9,6 +9,7 @@ PATH_SETTINGS = [
     ("mpp.consolidated_node_count = 1", 0.1),
     ("mpp.consolidated_node_count = 2", 0.2),
     ("mpp.relay_receiver_count = 2", 0.3),
+    ("mpp.force_view_rewrite = on", 0.7),
 ]
 
 # An entry_id has the row's index within its batch above this bit, and the batch's number below it,

@@ -1,0 +1,97 @@
+"""Random queries give PostgreSQL's results with and without random copies and views."""
+
+import os
+import random
+import re
+from collections import Counter
+
+import pytest
+
+from harness import Oracle
+from harness.oracle import capture_outcome
+from random_sql.derived_tables import (
+    draw_copy,
+    draw_row_query,
+    draw_schema,
+    draw_similar_query,
+    draw_view,
+    draw_write,
+)
+
+SEED_COUNT = int(os.environ.get("MPP_DERIVED_SEED_COUNT", 2))
+TIME_ZONES = ["UTC", "America/New_York", "Asia/Kolkata"]
+
+
+def check_query(oracle, query):
+    """Returns whether the plan of `query` reads a derived table."""
+    rows = oracle.assert_same_result(query)
+    plan = "\n".join(line for (line,) in oracle.mpp.execute(f"EXPLAIN {query}".encode()))
+    oracle.mpp.execute("SET mpp.enable_view_rewrite = off")
+    assert Counter(capture_outcome(oracle.mpp, query).rows) == Counter(rows), query
+    oracle.mpp.execute("RESET mpp.enable_view_rewrite")
+    return re.search(r"^\s*Derived Tables:", plan, re.MULTILINE) is not None
+
+
+def run_random_history(generator, writer, old_reader, names, draw_query):
+    """Checks queries that see new commits, their own writes, or a snapshot before an advance."""
+    uses = []
+    for oracle in (writer, old_reader):
+        oracle.mpp.execute("SET mpp.force_view_rewrite = on")
+    for _ in range(6):
+        old_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        writer.execute(f"BEGIN; SET TIME ZONE '{generator.choice(TIME_ZONES)}'")
+        for _ in range(generator.randint(1, 4)):
+            writer.execute(draw_write(generator))
+        uses += [check_query(writer, draw_query()) for _ in range(4)]
+        writer.execute(generator.choice(["COMMIT", "COMMIT", "COMMIT", "ROLLBACK"]))
+        for name in names:
+            for function in generator.sample(["advance", "fold"], generator.randint(0, 2)):
+                writer.mpp.execute(f"SELECT mpp.{function}_view('{name}')")
+        uses += [check_query(oracle, draw_query()) for oracle in [writer, old_reader] * 3]
+        old_reader.execute("COMMIT")
+    assert sum(uses) > len(uses) / 5
+
+
+@pytest.fixture
+def old_reader(connect, connect_reference):
+    return Oracle(connect(), connect_reference())
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_copies(oracle, old_reader, seed):
+    generator = random.Random(f"copies {seed}")
+    oracle.execute(draw_schema(generator))
+    names = [f"copy_{index}" for index in range(3)]
+    for name in names:
+        oracle.mpp.execute(draw_copy(generator, name))
+
+    def draw_query():
+        if generator.random() < 0.7:
+            return draw_row_query(generator)
+        return draw_similar_query(generator, draw_view(generator, 2))
+
+    run_random_history(generator, oracle, old_reader, names, draw_query)
+
+
+@pytest.mark.parametrize("max_join_count", [0, 3])
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_views(oracle, old_reader, seed, max_join_count):
+    generator = random.Random(f"views {seed} {max_join_count}")
+    oracle.execute(draw_schema(generator))
+    views = {f"view_{index}": draw_view(generator, max_join_count) for index in range(5)}
+    for name, view in views.items():
+        definition = view.format_query()
+        oracle.mpp.execute(
+            f"CREATE MATERIALIZED VIEW {name} WITH (mpp.incremental) AS {definition}"
+        )
+        oracle.reference.execute(f"CREATE VIEW {name} AS {definition}")
+    if seed % 2 == 1:
+        oracle.mpp.execute(draw_copy(generator, "facts_copy"))
+
+    def draw_query():
+        name = generator.choice(list(views))
+        if generator.random() < 0.15:
+            return f"TABLE {name}"
+        return draw_similar_query(generator, views[name])
+
+    run_random_history(generator, oracle, old_reader, list(views), draw_query)
