@@ -8,3 +8,54 @@ CREATE MATERIALIZED VIEW facility_days WITH (mpp.incremental, mpp.order_by = 'sh
 SELECT ship_date, facility_id, sum(freight_charge) AS freight
 FROM shipments
 GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW revenue_months
+WITH (mpp.incremental, mpp.order_by = 'year, tier, distance_km') AS
+SELECT c.year, c.month, v.tier, s.distance_km, count(*) AS shipment_count,
+       sum(s.freight_charge * (1 - s.discount_rate) + s.fuel_surcharge) AS revenue
+FROM shipments s
+JOIN calendar c ON c.calendar_date = s.ship_date
+JOIN services v USING (service_id)
+GROUP BY 1, 2, 3, 4;
+
+CREATE MATERIALIZED VIEW carrier_days WITH (mpp.incremental, mpp.order_by = 'ship_date') AS
+SELECT s.ship_date, s.carrier_id, t.is_billable, count(*) AS shipment_count,
+       count(*) FILTER (WHERE s.transit_hours > v.promised_hours) AS late_count,
+       avg(s.transit_hours) AS average_hours, sum(s.carrier_cost) AS cost
+FROM shipments s
+JOIN services v USING (service_id)
+JOIN statuses t USING (status_id)
+GROUP BY 1, 2, 3;
+
+CREATE MATERIALIZED VIEW lane_days
+WITH (mpp.incremental, mpp.order_by = 'origin_region, ship_date') AS
+SELECT s.ship_date, f.region AS origin_region, d.region AS destination_region, f.country AS origin,
+       d.country AS destination, sum(s.weight_kg) AS weight_kg,
+       sum(s.freight_charge + s.fuel_surcharge - s.carrier_cost) AS margin
+FROM shipments s
+JOIN facilities f USING (facility_id)
+JOIN destinations d USING (destination_id)
+GROUP BY 1, 2, 3, 4, 5;
+
+CREATE MATERIALIZED VIEW brand_years WITH (mpp.incremental, mpp.order_by = 'category') AS
+SELECT c.year, p.category, p.brand, f.region, sum(s.freight_charge) AS freight,
+       sum(s.piece_count) AS piece_count
+FROM shipments s
+JOIN calendar c ON c.calendar_date = s.ship_date
+JOIN products p USING (product_id)
+JOIN facilities f USING (facility_id)
+GROUP BY 1, 2, 3, 4;
+
+CREATE MATERIALIZED VIEW claim_days WITH (mpp.incremental, mpp.order_by = 'filed_date') AS
+SELECT m.filed_date, s.carrier_id, m.reason, count(*) AS claim_count,
+       sum(m.claimed_amount) AS claimed_amount, sum(s.freight_charge) AS freight
+FROM claims m
+JOIN shipments s USING (shipment_id)
+GROUP BY 1, 2, 3;
+
+CREATE MATERIALIZED VIEW customer_claim_days
+WITH (mpp.incremental, mpp.distributed_by = 'customer_id', mpp.order_by = 'ship_date') AS
+SELECT s.ship_date, s.customer_id, sum(m.claimed_amount) AS claimed_amount
+FROM claims m
+JOIN shipments s USING (shipment_id)
+GROUP BY 1, 2;
