@@ -1,4 +1,4 @@
-"""Copies under DDL on their sources, privileges, dumps and cluster changes."""
+"""Derived tables under DDL on their sources, privileges, dumps and cluster changes."""
 
 import pytest
 from psycopg import errors
@@ -15,6 +15,7 @@ PARTITIONS = """PARTITION BY RANGE (id);
 FILL = "INSERT INTO t (id, k, v, n) SELECT i, i % 7, 'v' || i, i FROM generate_series(1, 100) AS i"
 QUERIES = {
     "c": "SELECT k, v, id FROM t WHERE k = 3",
+    "m": "SELECT k, count(*), sum(n) FROM t GROUP BY k",
 }
 WRITE = "UPDATE t SET k = 3, n = n + 1 WHERE id % 10 = 0; DELETE FROM t WHERE id % 31 = 3"
 
@@ -32,6 +33,7 @@ def cluster(start_module_cluster):
 def create_tables(session, partitions=""):
     session.execute(f"{TABLE} {partitions}; {FILL}")
     session.execute("CREATE INDEX c ON t USING mpp_copy (k) INCLUDE (v) WITH (order_by = 'k, id')")
+    session.execute(f"CREATE MATERIALIZED VIEW m WITH (mpp.incremental) AS {QUERIES['m']}")
 
 
 def create_owned_tables(session):
@@ -57,11 +59,9 @@ def check_answers(session):
 
 
 def check_recovery(session):
-    """Checks the answers before and after an advance has made the derived tables usable."""
+    """Checks the answers before and after the worker has made both derived tables usable."""
     check_answers(session)
-    for name in QUERIES:
-        session.execute("SELECT mpp.advance_view(%s::regclass)", [name])
-        assert is_used(session, name)
+    wait_until(lambda: all(is_used(session, name) for name in QUERIES))
     session.execute(WRITE)
     check_answers(session)
     check_no_orphans(session)
@@ -107,7 +107,7 @@ def test_statements_that_need_no_rebuild(connection):
     ],
     ids=lambda value: "partitioned" if value == PARTITIONS else value,
 )
-def test_advance_rebuilds_after_ddl(connection, partitions, statement):
+def test_worker_rebuilds_after_ddl(connection, partitions, statement):
     create_tables(connection, partitions)
     connection.execute(statement)
     check_recovery(connection)
@@ -152,7 +152,7 @@ def test_old_snapshot_outlives_the_storage_table(connection, connect):
     create_tables(connection)
     reader = connect()
     for statement in [
-        "REINDEX INDEX c",
+        "REINDEX INDEX c; REFRESH MATERIALIZED VIEW m",
         "VACUUM FULL " + ", ".join(get_storage_name(connection, name) for name in QUERIES),
     ]:
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
@@ -173,7 +173,7 @@ def test_drop_ignores_a_concurrent_advance(connection, connect):
 @pytest.mark.parametrize(
     "statement",
     [
-        "DROP INDEX c",
+        "DROP INDEX c; DROP MATERIALIZED VIEW m",
         "ALTER TABLE t DROP k CASCADE",
         "DROP TABLE t CASCADE",
         "DROP SCHEMA public CASCADE",
@@ -248,7 +248,7 @@ def test_only_the_owner_changes_a_copy(connection):
     ]:
         with pytest.raises(errors.InsufficientPrivilege):
             connection.execute(statement)
-    assert is_used(connection, "c")
+    assert is_used(connection, "c") and is_used(connection, "m")
     check_answers(connection)
 
 
@@ -268,13 +268,21 @@ def test_row_security_applies(connection):
     check_answers(connection)
 
 
+def test_view_is_matched_only_while_its_owner_owns_the_source(connection):
+    create_owned_tables(connection)
+    connection.execute("ALTER TABLE t OWNER TO second_owner")
+    assert is_used(connection, "c") and not is_used(connection, "m")
+    connection.execute("REASSIGN OWNED BY first_owner TO second_owner")
+    check_recovery(connection)
+
+
 @pytest.mark.parametrize("partitions", ["", PARTITIONS], ids=["plain", "partitioned"])
 def test_dump_and_restore(cluster, tmp_path, partitions):
     cluster.execute("CREATE DATABASE dumped")
     with cluster.connect(dbname="dumped") as session:
         create_tables(session, partitions)
         session.execute(WRITE)
-        expected_rows = sorted(session.execute(QUERIES["c"]))
+        expected_rows = sorted(session.execute("TABLE m"))
     script = cluster.run_client("pg_dump", "dumped").stdout
     cluster.run_client("pg_dump", "-Fc", "--statistics", "-f", tmp_path / "dump", "dumped")
     cluster.execute("DROP DATABASE dumped")
@@ -283,7 +291,7 @@ def test_dump_and_restore(cluster, tmp_path, partitions):
         cluster.execute("CREATE DATABASE restored")
         cluster.run_client("pg_restore", option, "-d", "restored", tmp_path / "dump")
         with cluster.connect(dbname="restored") as session:
-            assert sorted(session.execute(QUERIES["c"])) == expected_rows
+            assert sorted(session.execute("TABLE m")) == expected_rows
             check_recovery(session)
         cluster.execute("DROP DATABASE restored")
 
