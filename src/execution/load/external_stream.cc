@@ -185,8 +185,9 @@ void ExternalStream::open_existing_output() {
     if (std::error_code error;
         error_number != ENXIO || !std::filesystem::is_fifo(source_.text, error))
       throw_stream_error("open", error_number);
-    check_is_running();
     poll(nullptr, 0, kStopCheckIntervalMs);
+    // If a cancelled export opened the FIFO, the next export's reader would get an end of file.
+    check_is_running();
   }
 }
 
