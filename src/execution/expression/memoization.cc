@@ -8,6 +8,7 @@
 #include "common/batch_limiter.h"
 #include "common/error.h"
 #include "common/vector_builder.h"
+#include "execution/expression/calendar.h"
 #include "execution/expression/evaluation_slicer.h"
 #include "execution/expression/node.h"
 #include "execution/expression/vector_operations.h"
@@ -112,6 +113,8 @@ class MemoizedNode final : public ExpressionNode {
                         range->max | (kIntegerDomainAlignment - 1)};
     if (column.type_id == TypeId::kBool) bounds = {0, 1};
     if (!is_small(bounds)) return false;
+    // The integers next to an infinity are invalid timestamps, on which kernels would overflow.
+    if (!is_finite_timestamp(bounds.min) || !is_finite_timestamp(bounds.max)) return false;
     bool has_null = !!column.nulls;
     if (integer_bounds_) {
       const IntegerRange merged{std::min(bounds.min, integer_bounds_->min),
