@@ -199,7 +199,22 @@ def test_only_reporting_functions_are_callable(analyst):
         "SELECT proname FROM pg_proc WHERE pronamespace = 'mpp'::regnamespace"
         " AND has_function_privilege(oid, 'EXECUTE') AND proname !~ '^get_|^pg_.*_size$'"
     )
-    assert functions.fetchall() == []
+    # These two require ownership of their argument.
+    assert sorted(functions) == [("advance_view",), ("fold_view",)]
+
+
+@pytest.mark.parametrize("function", ["advance_view", "fold_view"])
+def test_maintenance_needs_ownership(cluster, function):
+    session = cluster.connect()
+    with session.transaction(force_rollback=True):
+        session.execute("CREATE TABLE totals (amount int)")
+        session.execute(
+            "CREATE MATERIALIZED VIEW total WITH (mpp.incremental)"
+            " AS SELECT sum(amount) FROM totals"
+        )
+        session.execute("GRANT ALL ON total, totals TO analyst; SET LOCAL ROLE analyst")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="must be owner"):
+            session.execute(f"SELECT mpp.{function}('total')")
 
 
 def test_role_cannot_log_in_on_a_data_node(cluster):

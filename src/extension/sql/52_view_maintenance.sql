@@ -14,17 +14,17 @@ RETURNS TABLE (name regclass, kind text, state text, base_time timestamptz, base
                use_count bigint, last_error text)
 AS 'MODULE_PATHNAME', 'mpp_get_incremental_views' LANGUAGE C STABLE ROWS 20;
 
-CREATE FUNCTION mpp.count_pending_rows(name regclass) RETURNS bigint
-AS 'MODULE_PATHNAME', 'mpp_count_pending_rows' LANGUAGE C STABLE STRICT;
+CREATE FUNCTION mpp.get_pending_row_count(name regclass) RETURNS bigint
+AS 'MODULE_PATHNAME', 'mpp_get_pending_row_count' LANGUAGE C STABLE STRICT;
 
-CREATE FUNCTION mpp.measure_derived_table(name regclass) RETURNS bigint
-AS 'MODULE_PATHNAME', 'mpp_measure_derived_table' LANGUAGE C STABLE STRICT;
+CREATE FUNCTION mpp.get_derived_table_size(name regclass) RETURNS bigint
+AS 'MODULE_PATHNAME', 'mpp_get_derived_table_size' LANGUAGE C STABLE STRICT;
 
 -- The data nodes are asked only for the columns that a query reads.
 CREATE VIEW mpp.incremental_views AS
 SELECT name, kind, state, statement_timestamp() - base_time AS base_age,
-       mpp.count_pending_rows(name) AS pending_rows,
-       mpp.measure_derived_table(name) AS stored_bytes,
+       mpp.get_pending_row_count(name) AS pending_rows,
+       mpp.get_derived_table_size(name) AS stored_bytes,
        mpp.get_retained_bytes(pg_snapshot_xmax(base::pg_snapshot),
                               ARRAY(SELECT pg_snapshot_xip(base::pg_snapshot))) AS retained_bytes,
        use_count, last_error

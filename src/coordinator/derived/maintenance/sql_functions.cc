@@ -100,13 +100,13 @@ Datum mpp_get_incremental_views(PG_FUNCTION_ARGS) {
   return mpp::return_rows(fcinfo, mpp::write_derived_tables);
 }
 
-PG_FUNCTION_INFO_V1(mpp_count_pending_rows);
-Datum mpp_count_pending_rows(PG_FUNCTION_ARGS) {
+PG_FUNCTION_INFO_V1(mpp_get_pending_row_count);
+Datum mpp_get_pending_row_count(PG_FUNCTION_ARGS) {
   return mpp::return_measurement(fcinfo, mpp::count_pending_rows);
 }
 
-PG_FUNCTION_INFO_V1(mpp_measure_derived_table);
-Datum mpp_measure_derived_table(PG_FUNCTION_ARGS) {
+PG_FUNCTION_INFO_V1(mpp_get_derived_table_size);
+Datum mpp_get_derived_table_size(PG_FUNCTION_ARGS) {
   return mpp::return_measurement(fcinfo, [](const mpp::DerivedTable& table) {
     return mpp::measure_table(mpp::OpenRelation(table.storage_oid).get()).byte_count;
   });
