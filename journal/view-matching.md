@@ -22,6 +22,7 @@ compared by reasoning; only the chosen ones were built.
 - `GROUP BY` an unconstrained numeric of a dimension could return the 1.0 of an emptied group for 1.00.
 - Integer products are not distributed, since the query's overflow error would disappear.
 - A date's round trip through `timestamptz` changes it in zones that skipped a day, so only UTC removes it.
+- A snapshot from before `SET NOT NULL` sees NULLs. No view replaces a table with a constraint that the snapshot does not see.
 
 ## Measurements
 

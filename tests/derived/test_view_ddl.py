@@ -145,6 +145,27 @@ def test_select_on_the_view_suffices(session):
     session.execute(f"RESET ROLE; DROP OWNED BY {role}; DROP ROLE {role}")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no match below a security barrier")
+def test_other_role_reads_the_stored_rows_by_name(session):
+    (schema,) = session.execute("SELECT current_schema").fetchone()
+    session.execute(f"GRANT USAGE ON SCHEMA {schema} TO PUBLIC; GRANT SELECT ON v TO PUBLIC")
+    session.execute("SET ROLE pg_monitor")
+    assert reads_stored_rows(session)
+
+
+def test_snapshot_before_a_not_null_constraint_sees_the_nulls(session, connect):
+    session.execute("INSERT INTO sales VALUES (0, 7, NULL)")
+    reader = connect()
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET mpp.force_view_rewrite = on; SELECT")
+    session.execute("DELETE FROM sales WHERE id = 0")
+    session.execute("ALTER TABLE sales ALTER price SET NOT NULL")
+    query = """SELECT count(price), sum(price) FROM sales
+        WHERE store IS DISTINCT FROM 4 AND store = 7"""
+    assert reader.execute(query).fetchall() == [(0, None)]
+    assert reader.execute("SELECT mean FROM v WHERE store = 7").fetchall() == [(None,)]
+    assert ("  Derived Tables: v",) in session.execute(f"EXPLAIN {query}").fetchall()
+
+
 def test_dump_and_restore(cluster, tmp_path):
     cluster.execute("CREATE DATABASE dumped_view")
     with cluster.connect(dbname="dumped_view") as session:

@@ -8,6 +8,12 @@
 
 extern "C" {
 #include "access/attmap.h"
+#include "access/genam.h"
+#include "access/relscan.h"
+#include "access/table.h"
+#include "access/tableam.h"
+#include "catalog/pg_constraint.h"
+#include "utils/fmgroids.h"
 }
 
 namespace mpp {
@@ -42,8 +48,28 @@ std::vector<Oid> list_dimensions(const ViewPattern& view, const BoundQuery& boun
   return dimension_oids;
 }
 
-ScannedRelation describe_scanned_relation(const BoundTable& table) {
-  if (table.has_hidden_rows) return {};
+// C-style code. A snapshot that does not see a constraint may see rows that violate it.
+bool are_constraints_visible(Oid table_oid, Snapshot snapshot) {
+  Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_constraint_conrelid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(table_oid));
+  SysScanDesc scan =
+      systable_beginscan(catalog, ConstraintRelidTypidNameIndexId, true, nullptr, 1, &key);
+  bool is_visible = true;
+  while (is_visible && systable_getnext(scan) != nullptr) {
+    is_visible = table_tuple_satisfies_snapshot(catalog, scan->slot, snapshot);
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return is_visible;
+}
+
+ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot) {
+  if (table.has_hidden_rows ||
+      !call_postgres([&] { return are_constraints_visible(table.named_oid, snapshot); })) {
+    return {};
+  }
   ScannedRelation relation{.relation_id = table.named_oid,
                            .is_partition = table.relation_oid != table.named_oid};
   const OpenRelation parent(table.named_oid, NoLock);
@@ -130,8 +156,9 @@ void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOp
     }
   }
   if (context.candidates.views.empty()) return;
-  std::ranges::transform(context.bound.tables, std::back_inserter(context.candidates.relations),
-                         describe_scanned_relation);
+  for (const BoundTable& table : context.bound.tables) {
+    context.candidates.relations.push_back(describe_scanned_relation(table, context.snapshot));
+  }
 }
 
 }  // namespace mpp
