@@ -7,8 +7,8 @@ The target is 5 times the rate on base tables, with 160 million rows on 4 cores.
 
 ## Where the time goes
 
-Median milliseconds in the three runs of that measurement. They include the wait behind 15 other analysts, so only
-their ratios within a column count.
+Median milliseconds in the three runs of that measurement. They include the wait behind 15 other analysts, which
+is about the same in the first two columns.
 
 | Report, weight | Base tables | Copies | Copies and views | Reads, with views |
 |---|---|---|---|---|
