@@ -50,11 +50,27 @@ def wait_for_answers(cluster, answer_count):
     wait_until(lambda: len(cluster.execute(query)) == answer_count)
 
 
-def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(start_cluster):
+@pytest.mark.parametrize(
+    "fifth_node_index",
+    [
+        4,
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception, reason="no node of this majority has the commit"
+            ),
+        ),
+    ],
+)
+def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(
+    start_cluster, fifth_node_index
+):
+    """The first five nodes store the commit, and the first five to answer decide the check."""
     cluster = start_cluster(NODE_COUNT)
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     restore_disks_from_before_commit(cluster, [cluster.coordinator, *cluster.data_nodes[:4]])
-    start_nodes(cluster, cluster.nodes, "--timeout=3")
+    majority = [*cluster.data_nodes[:4], cluster.data_nodes[fifth_node_index]]
+    start_nodes(cluster, [cluster.coordinator, *majority], "--timeout=3")
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         cluster.execute("TABLE notes")
 
