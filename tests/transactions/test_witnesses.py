@@ -1,6 +1,7 @@
 """In a large cluster, four witnesses store a commit's position, and every disk check meets one."""
 
 import shutil
+from functools import partial
 
 import psycopg
 import pytest
@@ -22,9 +23,20 @@ def cluster(start_cluster):
     return cluster
 
 
+def is_past_error(cluster, statement, message, node=None):
+    try:
+        cluster.execute(statement, node)
+    except psycopg.OperationalError as error:
+        return message not in str(error)
+    return True
+
+
 def start_nodes(cluster, nodes, *options):
     selection = [f"--node={node.name}" for node in nodes]
     run_mppctl("start", "--dir", cluster.directory, *selection, *options, check=False)
+    # Crash recovery can outlast a short --timeout.
+    for node in nodes:
+        wait_until(partial(is_past_error, cluster, "SELECT 1", "connection failed", node))
 
 
 def restore_disks_from_before_commit(cluster, servers, lost_nodes=()):
@@ -51,26 +63,30 @@ def wait_for_answers(cluster, answer_count):
 
 
 @pytest.mark.parametrize(
-    "fifth_node_index",
+    "late_indexes",
     [
-        4,
+        pytest.param([5, 6, 7, 8], id="informed majority"),
         pytest.param(
-            5,
-            marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, reason="no node of this majority has the commit"
-            ),
+            [4],
+            id="uninformed majority",
+            marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason="it accepts the old disk"),
         ),
     ],
 )
 def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(
-    start_cluster, fifth_node_index
+    start_cluster, late_indexes
 ):
-    """The first five nodes store the commit, and the first five to answer decide the check."""
     cluster = start_cluster(NODE_COUNT)
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
     cluster.execute("CREATE TABLE notes (id int) USING heap")
-    restore_disks_from_before_commit(cluster, [cluster.coordinator, *cluster.data_nodes[:4]])
-    majority = [*cluster.data_nodes[:4], cluster.data_nodes[fifth_node_index]]
-    start_nodes(cluster, [cluster.coordinator, *majority], "--timeout=3")
+    # Afterwards, only nodes[4] has the commit's position.
+    restore_disks_from_before_commit(cluster, [coordinator, *nodes[:4]], lost_nodes=nodes[5:])
+    late_nodes = [nodes[index] for index in late_indexes]
+    start_nodes(cluster, [node for node in cluster.nodes if node not in late_nodes], "--timeout=3")
+    with pytest.raises(psycopg.OperationalError, match="disk is an old copy|have not confirmed"):
+        cluster.execute("TABLE notes")
+    start_nodes(cluster, late_nodes, "--timeout=3")
+    wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         cluster.execute("TABLE notes")
 
