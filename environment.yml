@@ -23,8 +23,10 @@ dependencies:
   - fmt=12.2.0
   - gtest=1.18.0
   - libabseil=20260526.0
+  - libarrow=25
   - libboost-headers=1.91.0
   - libhwy=1.4.0
+  - libparquet=25
   - nlohmann_json=3.12.0
   - openssl=3
   - re2=2025.11.05
@@ -34,6 +36,7 @@ dependencies:
   - python=3.11
   - psycopg=3.3.3
   - psycopg-c=3.3.3
+  - pyarrow-core=25
   - python-duckdb=1.5.1
   - pytest=9.1.1
   - pytest-xdist=3.8.0
