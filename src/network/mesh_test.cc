@@ -111,6 +111,8 @@ class Proxy {
     while (true) {
       auto client =
           std::make_shared<tcp::socket>(co_await acceptor_.async_accept(asio::use_awaitable));
+      // A partition also drops the packet that opens a connection.
+      if (is_discarding) continue;
       auto server = std::make_shared<tcp::socket>(io_context_);
       server->connect({kLoopback, target_port_});
       asio::co_spawn(io_context_, forward_bytes(client, server, true), asio::detached);
