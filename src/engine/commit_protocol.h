@@ -29,6 +29,8 @@ struct GetNodeStateReply {
   // All fields are zero on a new disk.
   EpochPosition epoch;
   ClusterVersionRange versions;
+  // Whether a coordinator has activated this incarnation, and so has checked the node's disk.
+  bool was_activated = false;
 };
 
 // Sent once the coordinator has checked the node's state. The node stores all fields in one flush.

@@ -62,26 +62,13 @@ def wait_for_answers(cluster, answer_count):
     wait_until(lambda: len(cluster.execute(query)) == answer_count)
 
 
-@pytest.mark.parametrize(
-    "late_indexes",
-    [
-        pytest.param([5, 6, 7, 8], id="informed majority"),
-        pytest.param(
-            [4],
-            id="uninformed majority",
-            marks=pytest.mark.xfail(raises=pytest.fail.Exception, reason="it accepts the old disk"),
-        ),
-    ],
-)
-def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(
-    start_cluster, late_indexes
-):
+def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(start_cluster):
     cluster = start_cluster(NODE_COUNT)
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     # Afterwards, only nodes[4] has the commit's position.
     restore_disks_from_before_commit(cluster, [coordinator, *nodes[:4]], lost_nodes=nodes[5:])
-    late_nodes = [nodes[index] for index in late_indexes]
+    late_nodes = nodes[5:]
     start_nodes(cluster, [node for node in cluster.nodes if node not in late_nodes], "--timeout=3")
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy|have not confirmed"):
         cluster.execute("TABLE notes")
@@ -89,6 +76,34 @@ def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(
     wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         cluster.execute("TABLE notes")
+
+
+def start_uninformed_majority(cluster):
+    """Rolls back the coordinator and one of three nodes. Returns the stopped node that objects."""
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    restore_disks_from_before_commit(cluster, [coordinator, nodes[0]], lost_nodes=[nodes[2]])
+    start_nodes(cluster, [coordinator, nodes[0], nodes[2]], "--timeout=3")
+    return nodes[1]
+
+
+def test_restarted_majority_waits_for_the_node_that_detects_a_joint_rollback(start_cluster):
+    cluster = start_cluster(3, {"mpp.peer_timeout": "5min"})
+    informed_node = start_uninformed_majority(cluster)
+    query = "SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'waits up to mpp.peer_timeout'"
+    wait_until(lambda: cluster.execute(query) == [(2,)])
+    result = run_in_background(cluster.execute, "TABLE notes")
+    start_nodes(cluster, [informed_node], "--timeout=3")
+    with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
+        result.result()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no running node knows the commit")
+def test_joint_rollback_is_detected_while_the_only_informed_node_stays_down(start_cluster):
+    cluster = start_cluster(3)
+    start_uninformed_majority(cluster)
+    wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
+    assert not is_past_error(cluster, "TABLE notes", "disk is an old copy")
 
 
 def test_disabled_witnesses_are_needed_for_one_more_start(cluster):

@@ -113,7 +113,7 @@ class NodeEngine final : public Engine {
 
   [[nodiscard]] std::string answer_candidate(std::string_view request) {
     const auto vote_request = deserialize<VoteRequest>(request);
-    const auto [incarnation, vote_number, epoch, versions] = store_.get_node_state();
+    const auto [incarnation, vote_number, epoch, versions, was_activated] = store_.get_node_state();
     const CommitProgress progress{epoch.position, epoch.commit_position};
     if (vote_request.election_id == 0) {
       return serialize(DiskCheckReply{has_old_disk(vote_request, progress), epoch.epoch_id,

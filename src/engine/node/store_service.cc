@@ -190,7 +190,7 @@ GetNodeStateReply StoreService::get_node_state() {
   const NodeStore::Lock lock = store_.acquire_lock();
   const Participant& participant = store_.get_participant();
   return {participant.get_incarnation(), participant.get_vote_number(),
-          store_.get_node_record().epoch, versions_};
+          store_.get_node_record().epoch, versions_, was_activated_};
 }
 
 void StoreService::handle(const Requester& requester, GetNodeState /*request*/) {
@@ -209,6 +209,7 @@ void StoreService::handle(const Requester& requester, const ActivateNode& reques
   store_.raise_vote_number(request.min_vote_number);
   store_.set_epoch(request.epoch);
   replies_.activate_connection();
+  was_activated_ = true;
   // Only now is it known whether the records are current. If they are not, a file that they do not
   // name may be the last intact copy of a commit.
   std::vector<std::string> file_names = store_.take_orphan_file_names();

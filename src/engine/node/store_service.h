@@ -81,6 +81,8 @@ class StoreService {
   VoteService votes_;
   ReplicaService replicas_;
   MergeFollower merge_follower_{replication_environment_};
+  // See GetNodeStateReply.
+  bool was_activated_ = false;
 };
 
 }  // namespace mpp

@@ -2,8 +2,8 @@
 
 #include <asio/post.hpp>
 
+#include <array>
 #include <filesystem>
-#include <set>
 
 #include "common/backup_and_standby.h"
 #include "common/log.h"
@@ -17,6 +17,9 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kReleasedReconnectDelay{500};
+constexpr char kObjectionWaitReason[] =
+    "most data nodes have restarted with the coordinator, so it waits up to mpp.peer_timeout for "
+    "the others, which could show that its disk is old";
 
 // Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
 // vote, come back with an old disk and pass the handshake before the vote is counted.
@@ -57,6 +60,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
     : first_vote_number_(first_vote_number),
       history_(std::move(history)),
       wake_main_thread_(std::move(wake_main_thread)),
+      objection_timeout_(options.peer_timeout),
       mesh_(std::move(options),
             {.on_message = [this](Message message) { handle_message(std::move(message)); },
              .on_connect = [this](NodeIndex index) { start_handshake(index); },
@@ -164,7 +168,8 @@ void NodeSupervisor::activate_node(NodeIndex node_index, bool is_disk_outdated) 
     return;
   }
   if (NodeStatus& status = get_node_status(node_index);
-      status.get_last_error() == kMajorityWaitReason) {
+      status.get_last_error() == kMajorityWaitReason ||
+      status.get_last_error() == kObjectionWaitReason) {
     status.set_state(NodeState::kConnecting, "it waited for the other data nodes");
   }
   uint64_t& min_vote_number = nodes_[node_index].min_vote_number;
@@ -182,25 +187,46 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
 }
 
-void NodeSupervisor::run_deferred_activations() {
-  const auto has_accepted = [&](NodeIndex index) { return nodes_[index].has_accepted_disk; };
-  const std::vector<NodeIndex> witnesses = get_witnesses().nodes;
-  const bool have_witnesses_accepted = has_witness_confirmation_quorum(
-      std::ranges::count_if(witnesses, has_accepted), witnesses.size());
-  const auto have_confirmed = [&](const std::set<NodeIndex>& listed_nodes) {
-    const size_t accepted_count = std::ranges::count_if(listed_nodes, has_accepted);
-    const size_t answered_count = std::ranges::count_if(
-        listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
-    const bool is_half_enough =
-        is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= objection_deadline_;
-    return has_activation_quorum({accepted_count, answered_count, have_witnesses_accepted},
-                                 listed_nodes.size()) ||
-           (is_half_enough && has_upgrade_activation_quorum(accepted_count, listed_nodes.size()));
+bool NodeSupervisor::has_quorum(const std::set<NodeIndex>& listed_nodes,
+                                bool Node::* has_accepted) const {
+  const auto count_nodes = [&](const auto& indexes, bool Node::* flag) -> size_t {
+    return std::ranges::count_if(indexes, [&](NodeIndex index) { return nodes_[index].*flag; });
   };
+  const std::vector<NodeIndex> witnesses = get_witnesses().nodes;
+  const ActivationReplies replies{.accepted_count = count_nodes(listed_nodes, has_accepted),
+                                  .answered_count = count_nodes(listed_nodes, &Node::has_answered),
+                                  .have_witnesses_accepted = has_witness_confirmation_quorum(
+                                      count_nodes(witnesses, has_accepted), witnesses.size())};
+  const bool is_half_enough =
+      is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= upgrade_objection_deadline_;
+  return has_activation_quorum(replies, listed_nodes.size()) ||
+         (is_half_enough &&
+          has_upgrade_activation_quorum(replies.accepted_count, listed_nodes.size()));
+}
+
+// A restarted node may have an old disk from the time of the coordinator's, which cannot tell. So
+// the quorum is conclusive only without such nodes. Otherwise the others get time to object.
+void NodeSupervisor::check_confirmation() {
   // A disk from within a change of the set of nodes may lack a commit of either set.
-  if (get_history_state() == HistoryState::kUnconfirmed && have_confirmed(list_quorum_nodes()) &&
-      have_confirmed(list_nodes_with_replicas()))
-    confirm_history();
+  const std::array node_sets{list_quorum_nodes(), list_nodes_with_replicas()};
+  const auto have_quorums = [&](bool Node::* has_accepted) {
+    return std::ranges::all_of(node_sets,
+                               [&](const auto& nodes) { return has_quorum(nodes, has_accepted); });
+  };
+  if (!have_quorums(&Node::has_accepted_disk)) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (!objection_deadline_) objection_deadline_ = now + objection_timeout_;
+  if (have_quorums(&Node::has_accepted_without_restart) || now >= *objection_deadline_) {
+    return confirm_history();
+  }
+  for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+    if (nodes_[index].deferred_activation)
+      get_node_status(index).set_state(NodeState::kConnecting, kObjectionWaitReason);
+  }
+}
+
+void NodeSupervisor::run_deferred_activations() {
+  if (get_history_state() == HistoryState::kUnconfirmed) check_confirmation();
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (const auto is_disk_outdated = std::exchange(nodes_[index].deferred_activation, {}))
       activate_node(index, *is_disk_outdated);
@@ -235,6 +261,7 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
   node.has_accepted_disk |= !mismatch;
+  node.has_accepted_without_restart |= !mismatch && state.was_activated;
   node.has_answered |= !mismatch || mismatch->is_node_outdated;
   // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.
   if (mismatch && history_.epochs.size() == 1 &&
@@ -254,7 +281,9 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   if (!mismatch) {
     activate_node(node_index, false);
     if (!node.deferred_activation) return;
-    get_node_status(node_index).set_state(NodeState::kConnecting, kMajorityWaitReason);
+    get_node_status(node_index)
+        .set_state(NodeState::kConnecting,
+                   objection_deadline_ ? kObjectionWaitReason : kMajorityWaitReason);
   } else if (mismatch->is_node_outdated) {
     node.has_empty_disk = state.epoch.epoch_id == 0;
     node.outdated_disk_id = allocate_request_id();

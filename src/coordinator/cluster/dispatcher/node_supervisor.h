@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "common/mutex.h"
@@ -68,6 +69,8 @@ class NodeSupervisor {
     bool has_answered = false;
     // Whether that disk was its current one, as far as this coordinator can tell.
     bool has_accepted_disk = false;
+    // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
+    bool has_accepted_without_restart = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.
@@ -82,6 +85,9 @@ class NodeSupervisor {
   void schedule_heartbeat();
   void start_handshake(NodeIndex node_index);
   void activate_node(NodeIndex node_index, bool is_disk_outdated);
+  [[nodiscard]] bool has_quorum(const std::set<NodeIndex>& listed_nodes,
+                                bool Node::* has_accepted) const;
+  void check_confirmation();
   void run_deferred_activations();
   void check_node_state(NodeIndex node_index, const GetNodeStateReply& state);
   void release_node(NodeIndex node_index, const std::string& reason);
@@ -93,8 +99,11 @@ class NodeSupervisor {
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
   const std::function<void()> wake_main_thread_;
+  const std::chrono::milliseconds objection_timeout_;
+  // Set when a quorum has accepted the disk; see check_confirmation().
+  std::optional<std::chrono::steady_clock::time_point> objection_deadline_;
   // The nodes that are up have answered by then.
-  const std::chrono::steady_clock::time_point objection_deadline_ =
+  const std::chrono::steady_clock::time_point upgrade_objection_deadline_ =
       std::chrono::steady_clock::now() + std::chrono::seconds(1);
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
