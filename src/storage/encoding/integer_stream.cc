@@ -32,6 +32,10 @@ MPP_VECTORIZED void map_row_indexes(CodeMapping mapping, std::span<const uint16_
 
 }  // namespace
 
+struct IntegerStream::ExpandedCodes {
+  alignas(64) uint32_t codes[kRowGroupRowCount + kPackedPaddingBytes / sizeof(uint32_t)];
+};
+
 IntegerStream::IntegerStream(CompactReader& reader, uint32_t value_count, IntegerRange bounds)
     : bounds_(bounds),
       mapping_{static_cast<uint64_t>(bounds.min), 1, get_span(bounds)},
@@ -91,6 +95,31 @@ inline IntegerRange IntegerStream::get_block_bounds(const LinearBlock& block) co
   const uint64_t max_code = std::max(first, last) + block.residuals.get_code_mask();
   const uint64_t min_code = std::max<int64_t>(0, std::min(first, last));
   return {mapping_.get_value(std::min(min_code, max_code)), mapping_.get_value(max_code)};
+}
+
+bool IntegerStream::should_expand_blocks(const RowSelection& selection) const {
+  // Expanding a block costs about as much as decoding this many of its rows one by one.
+  constexpr uint32_t kMinRowsPerBlock = 3;
+  return encoding_ == Encoding::kPiecewiseLinear && mapping_.max_code <= UINT32_MAX &&
+         !selection.is_sparse(kMinRowsPerBlock);
+}
+
+PackedArray IntegerStream::expand_selected_blocks(const RowSelection& selection,
+                                                  ExpandedCodes& buffer) const {
+  constexpr uint32_t kBlocksPerStep = 16;
+  LinearBlock blocks[kBlocksPerStep];
+  const uint32_t end_word = selection.get_end_word();
+  for (uint32_t word = selection.get_begin_word(); word < end_word; word += kBlocksPerStep) {
+    const uint32_t block_count = std::min(kBlocksPerStep, end_word - word);
+    for (uint32_t index = 0; index < block_count; ++index) {
+      blocks[index] = get_block(word + index);
+      if (blocks[index].residuals.bit_width > kMaxNarrowBitWidth)
+        throw_corruption(source_name_, "the residuals of a block are wider than its codes");
+    }
+    expand_blocks({blocks, block_count}, buffer.codes + word * 64);
+  }
+  // The kernels then prefetch the line that they read, instead of unrelated memory.
+  return {reinterpret_cast<const uint8_t*>(buffer.codes), 32, /*next_group_offset=*/1};
 }
 
 template <typename Visitor>
@@ -153,6 +182,10 @@ void IntegerStream::decode(const RowSelection& selection, int64_t* values) const
       values += row_count;
     });
   }
+  if (should_expand_blocks(selection)) {
+    ExpandedCodes buffer;
+    return unpack_values(expand_selected_blocks(selection, buffer), mapping_, selection, values);
+  }
   for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
     const uint64_t mask = selection.get_words()[word];
     if (mask != 0) values += unpack_block(get_block(word), mapping_, mask, values);
@@ -181,10 +214,11 @@ bool IntegerStream::try_filter_packed(const IntegerPredicate& predicate,
                                       RowSelection& selection) const {
   const uint64_t divisor = mapping_.multiplier;
   const bool is_bitmap = predicate.get_kind() == IntegerPredicate::Kind::kBitmap && divisor == 1;
-  if (encoding_ != Encoding::kPacked || codes_.bit_width > kMaxNarrowBitWidth ||
-      !(is_bitmap || predicate.get_kind() == IntegerPredicate::Kind::kRange)) {
-    return false;
-  }
+  if (!is_bitmap && predicate.get_kind() != IntegerPredicate::Kind::kRange) return false;
+  const bool is_packed = encoding_ == Encoding::kPacked && codes_.bit_width <= kMaxNarrowBitWidth;
+  if (!is_packed && !should_expand_blocks(selection)) return false;
+  ExpandedCodes buffer;
+  const PackedArray codes = is_packed ? codes_ : expand_selected_blocks(selection, buffer);
   const IntegerRange accepted = predicate.get_bounds();
   const int64_t min_value = std::max(accepted.min, bounds_.min);
   const uint64_t min_distance = get_span({bounds_.min, min_value});
@@ -193,10 +227,10 @@ bool IntegerStream::try_filter_packed(const IntegerPredicate& predicate,
   if (min_code > max_code) {
     selection.clear();
   } else if (is_bitmap) {
-    filter_code_bitmap(codes_, min_code, max_code, predicate.get_bitmap(),
+    filter_code_bitmap(codes, min_code, max_code, predicate.get_bitmap(),
                        get_span({accepted.min, min_value}), selection);
   } else {
-    filter_code_range(codes_, min_code, max_code, selection);
+    filter_code_range(codes, min_code, max_code, selection);
   }
   return true;
 }
@@ -224,7 +258,11 @@ void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& sele
   }
   const Match match = predicate.match_range(bounds_);
   if (match == Match::kNone) return selection.clear();
-  if (match == Match::kAll || try_filter_packed(predicate, selection)) return;
+  if (match == Match::kAll) return;
+  if (encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear) {
+    skip_blocks(predicate, selection);
+  }
+  if (try_filter_packed(predicate, selection)) return;
   if (encoding_ == Encoding::kRunLength) {
     visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
       uint8_t is_member = 0;
@@ -232,9 +270,6 @@ void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& sele
       if (is_member == 0) selection.remove_rows(begin_row, end_row);
     });
     return selection.finish_update();
-  }
-  if (encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear) {
-    skip_blocks(predicate, selection);
   }
   int64_t values[kRowGroupRowCount + kOutputPaddingCount];
   uint8_t flags[kRowGroupRowCount + 64];

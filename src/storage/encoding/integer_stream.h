@@ -45,6 +45,7 @@ class IntegerStream {
   enum class Encoding : uint8_t { kPacked, kSequence, kPiecewiseLinear, kRunLength, kConstant };
 
  private:
+  struct ExpandedCodes;
   struct BlockField {
     uint64_t base = 0;
     PackedArray offsets;
@@ -57,6 +58,10 @@ class IntegerStream {
   static BlockField read_block_field(CompactReader& reader, uint32_t value_count);
   [[nodiscard]] LinearBlock get_block(uint32_t block_index) const;
   [[nodiscard]] IntegerRange get_block_bounds(const LinearBlock& block) const;
+  // Whether the stream is piecewise linear, and the packed kernels are faster for `selection`.
+  [[nodiscard]] bool should_expand_blocks(const RowSelection& selection) const;
+  // Returns an array in `buffer` that has the codes of the words of `selection`.
+  PackedArray expand_selected_blocks(const RowSelection& selection, ExpandedCodes& buffer) const;
   [[nodiscard]] bool try_filter_packed(const IntegerPredicate& predicate,
                                        RowSelection& selection) const;
   // Calls visit(value, first row, end row) for the runs, clipped to the words of `selection`.

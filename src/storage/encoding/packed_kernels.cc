@@ -253,6 +253,25 @@ uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t ma
   return row_count;
 }
 
+void expand_blocks(std::span<const LinearBlock> blocks, uint32_t* codes) {
+  const auto lane_indexes = hn::Iota(kCodeTag, 0);
+  for (const LinearBlock block : blocks) {
+    // The slope's fraction is accumulated separately, so that the result is exact modulo 2^32.
+    const auto whole_slope = static_cast<uint32_t>(block.slope >> 6);
+    const auto fractional_slope = static_cast<uint32_t>(block.slope % 64);
+    auto line = hn::MulAdd(lane_indexes, hn::Set(kCodeTag, whole_slope),
+                           hn::Set(kCodeTag, static_cast<uint32_t>(block.intercept)));
+    auto fractions = hn::Mul(lane_indexes, hn::Set(kCodeTag, fractional_slope));
+    WordUnpacker(block.residuals).visit_codes(0, [&](CodeVector residuals, uint32_t row) HWY_ATTR {
+      hn::StoreU(hn::Add(hn::Add(line, hn::ShiftRight<6>(fractions)), residuals), kCodeTag,
+                 codes + row);
+      line = hn::Add(line, hn::Set(kCodeTag, whole_slope * kLaneCount));
+      fractions = hn::Add(fractions, hn::Set(kCodeTag, fractional_slope * kLaneCount));
+    });
+    codes += 64;
+  }
+}
+
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count) {
   uint64_t bit_count = 0;
   for (uint32_t word = 0; word < word_count; ++word) bit_count += count_word_bits(words[word]);
@@ -410,6 +429,10 @@ void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& s
 uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t mask,
                       int64_t* values) {
   MPP_DISPATCH(unpack_block, block, mapping, mask, values);
+}
+
+void expand_blocks(std::span<const LinearBlock> blocks, uint32_t* codes) {
+  MPP_DISPATCH(expand_blocks, blocks, codes);
 }
 
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count) {

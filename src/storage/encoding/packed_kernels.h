@@ -77,6 +77,9 @@ void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& s
 // Writes the values of the rows in `mask`, and returns their count.
 uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t mask,
                       int64_t* values);
+// Writes the low 32 bits of all 64 codes of each block.
+// Precondition: the residuals have at most kMaxNarrowBitWidth bits.
+void expand_blocks(std::span<const LinearBlock> blocks, uint32_t* codes);
 
 // Keeps the rows whose code is in [min_code, max_code].
 // Precondition for both filters: bit_width <= kMaxNarrowBitWidth.

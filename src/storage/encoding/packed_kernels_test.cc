@@ -77,6 +77,38 @@ TEST_P(PackedKernelsTest, FiltersByRangesAndBitmapsOfEverySize) {
   });
 }
 
+TEST_P(PackedKernelsTest, ExpandsBlocksWithAnySlope) {
+  visit_cases([&](PackedArray array, const std::vector<uint32_t>& /*rows*/) {
+    const uint64_t slope = uint64_t{random_()} << 6 >> random_() % 38;
+    const LinearBlock blocks[] = {{random_(), slope, array},
+                                  {-uint64_t{random_()}, -slope, array},
+                                  {random_(), slope, {array.data, 0}}};
+    std::vector<uint32_t> codes(std::size(blocks) * 64);
+    expand_blocks(blocks, codes.data());
+    for (uint32_t row = 0; row < codes.size(); ++row) {
+      const LinearBlock& block = blocks[row / 64];
+      ASSERT_EQ(codes[row], static_cast<uint32_t>(block.get_line_value(row % 64) +
+                                                  block.residuals.get_code(row % 64)));
+    }
+  });
+}
+
+TEST_P(PackedKernelsTest, RetainsTheSameRowsInTheWordsAndTheIndexes) {
+  visit_cases([&](PackedArray /*array*/, const std::vector<uint32_t>& rows) {
+    ASSERT_EQ(selection_.get_row_indexes().size(), rows.size());
+    std::vector<uint8_t> flags(rows.size() + 64, 1);
+    std::vector<uint32_t> expected_rows;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      flags[index] = random_() % 2;
+      if (flags[index] != 0) expected_rows.push_back(rows[index]);
+    }
+    selection_.retain_flags(flags.data());
+    ASSERT_TRUE(std::ranges::equal(selection_.get_row_indexes(), expected_rows));
+    selection_.finish_update();
+    ASSERT_TRUE(std::ranges::equal(selection_.get_row_indexes(), expected_rows));
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Targets, PackedKernelsTest, testing::ValuesIn(list_simd_targets()));
 
 }  // namespace

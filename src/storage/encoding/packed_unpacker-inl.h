@@ -168,8 +168,10 @@ class WordUnpacker {
   HWY_INLINE void visit_codes(uint32_t word, const Visitor& visit) const {
     const uint8_t* data = array_.data + size_t{word} * 8 * array_.bit_width;
     visit_prefetch_locality<3>(is_non_temporal_, [&](auto locality) HWY_ATTR {
-#pragma GCC unroll 16
-      for (uint32_t row = 0; row < 64; row += hn::MaxLanes(Tag())) {
+      // The codes of this many rows take at most one cache line.
+      constexpr uint32_t kRowsPerPrefetch = 64 / sizeof(hn::TFromD<Tag>);
+#pragma GCC unroll 4
+      for (uint32_t row = 0; row < 64; row += kRowsPerPrefetch) {
         __builtin_prefetch(data + row * array_.bit_width / 8 + prefetch_offset_, 0, locality());
       }
     });

@@ -70,7 +70,25 @@ void RowSelection::finish_update() {
   has_row_indexes_ = false;
 }
 
+void RowSelection::retain_listed_rows(const uint64_t* bits) {
+  uint32_t kept_count = 0;
+  for (uint32_t first = 0; first < row_count_; first += 64) {
+    uint64_t word = bits[first / 64];
+    if (row_count_ - first < 64) word &= (uint64_t{1} << (row_count_ - first)) - 1;
+    for (; word != 0; word &= word - 1) {
+      row_indexes_[kept_count++] = row_indexes_[first + std::countr_zero(word)];
+    }
+  }
+  row_count_ = kept_count;
+  std::fill(words_ + begin_word_, words_ + end_word_, 0);
+  for (const uint32_t row : std::span(row_indexes_, kept_count)) {
+    words_[row / 64] |= uint64_t{1} << row % 64;
+  }
+}
+
 void RowSelection::retain_bits(const uint64_t* bits) {
+  // Updating a short list costs less than updating, counting and listing all words again.
+  if (has_row_indexes_ && is_sparse(6)) return retain_listed_rows(bits);
   deposit_bits(bits, 0, words_ + begin_word_, end_word_ - begin_word_, words_ + begin_word_);
   finish_update();
 }

@@ -71,6 +71,9 @@ class RowSelection {
   void get_nulls(const uint64_t* validity, uint8_t* nulls) const;
 
  private:
+  // As retain_bits(), and keeps the row indexes valid. Precondition: `has_row_indexes_`.
+  void retain_listed_rows(const uint64_t* bits);
+
   uint32_t begin_word_ = 0;
   uint32_t end_word_ = 0;
   uint32_t row_count_ = 0;
