@@ -47,16 +47,6 @@ HWY_INLINE uint64_t deposit_word_bits(uint64_t bits, uint64_t mask) {
 
 HWY_INLINE uint32_t count_word_bits(uint64_t word) { return __builtin_popcountll(word); }
 
-[[maybe_unused]] alignas(16) constexpr auto kSetBitsOfByte = [] {
-  std::array<std::array<uint16_t, 8>, 256> table{};
-  for (uint32_t byte = 0; byte < table.size(); ++byte) {
-    for (uint32_t bits = byte, count = 0; bits != 0; bits &= bits - 1) {
-      table[byte][count++] = std::countr_zero(bits);
-    }
-  }
-  return table;
-}();
-
 // Stores the lanes that the low bits of `mask_bits` select, and returns their count.
 template <typename Tag>
 HWY_INLINE uint32_t store_selected(Tag tag, hn::Vec<Tag> vector, uint64_t mask_bits,
@@ -112,37 +102,6 @@ HWY_INLINE void compress_codes(Tag tag, PackedArray array, const RowSelection& s
   }
 }
 
-#if HWY_TARGET == HWY_AVX2
-// As compress_codes(), but unpacks 16 codes at a time, and permutes only within half a vector.
-// Precondition: bit_width <= 16.
-HWY_INLINE void compress_short_codes(PackedArray array, const RowSelection& selection,
-                                     uint32_t* codes) {
-  // By mask, the byte indexes of its selected 16-bit lanes.
-  alignas(16) static constexpr auto kShuffles = [] {
-    auto table = kSetBitsOfByte;
-    for (auto& lanes : table) {
-      for (uint16_t& lane : lanes) lane = lane * 0x0202 + 0x0100;
-    }
-    return table;
-  }();
-  constexpr hn::Half<ShortCodeTag> kHalfTag;
-  const auto store_half = [&](auto half, uint8_t bits) HWY_ATTR {
-    const auto selected = hn::TableLookupBytes(half, hn::Load(kHalfTag, kShuffles[bits].data()));
-    hn::StoreU(hn::PromoteTo(kCodeTag, selected), kCodeTag, codes);
-    codes += count_word_bits(bits);
-  };
-  const WordUnpacker<ShortCodeTag> unpacker(array);
-  const uint32_t end_word = selection.get_end_word();
-  for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
-    const uint64_t mask = selection.get_words()[word];
-    unpacker.visit_codes(word, [&](hn::Vec<ShortCodeTag> vector, uint32_t row) HWY_ATTR {
-      store_half(hn::LowerHalf(kHalfTag, vector), mask >> row);
-      store_half(hn::UpperHalf(kHalfTag, vector), mask >> (row + 8));
-    });
-  }
-}
-#endif
-
 // Calls visit(codes) for each vector. Precondition: selection.has_only_full_words().
 template <typename Visitor>
 HWY_INLINE void visit_all_codes(PackedArray array, const RowSelection& selection,
@@ -176,8 +135,6 @@ void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* co
     }
     return;
   }
-#elif HWY_TARGET == HWY_AVX2
-  if (array.bit_width <= 16) return compress_short_codes(array, selection, codes);
 #endif
   compress_codes(kCodeTag, array, selection, codes);
 }
@@ -328,6 +285,16 @@ uint32_t count_prefix_words(const uint64_t* words, uint32_t word_count, uint32_t
   }
   return word;
 }
+
+[[maybe_unused]] alignas(16) constexpr auto kSetBitsOfByte = [] {
+  std::array<std::array<uint16_t, 8>, 256> table{};
+  for (uint32_t byte = 0; byte < table.size(); ++byte) {
+    for (uint32_t bits = byte, count = 0; bits != 0; bits &= bits - 1) {
+      table[byte][count++] = std::countr_zero(bits);
+    }
+  }
+  return table;
+}();
 
 void list_set_bits(const uint64_t* words, uint32_t begin_word, uint32_t end_word,
                    [[maybe_unused]] uint32_t bit_count, uint16_t* bit_indexes) {
