@@ -73,7 +73,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 ## Execution
 
 - [Scan](scan.md)
-- [Sorted keys](linear-block-kernels.md): piecewise linear blocks are expanded in 32-bit lanes for the packed kernels
+- [Sorted keys](linear-block-kernels.md)
 - [Exact, vectorized expressions](expression-evaluation.md)
 - [Hash joins](hash-joins.md)
 - [Range joins](range-joins.md)
