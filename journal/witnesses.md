@@ -72,8 +72,7 @@ that commit. Without witnesses it refused. The first attempts found no loss, bec
 
 That refusal depended on the order of the answers, and was missing in one of three later runs. At least five nodes flush a position, and
 five decide the check, so they may share only one. If that one is rolled back with the coordinator, the default loses the commit too.
-The rule is that of 0.2.1. Waiting for all nodes would close this gap, but one lost node would then block every start; a bounded
-wait for the other nodes was not tried. The test now starts the nodes in both orders, and the losing one is an expected failure.
+That was the rule of 0.2.1; see [joint rollbacks](joint-rollback.md).
 
 No constant number of flushes closes that window: the nodes that have flushed can be the ones that are rolled back.
 `mpp.enable_witnesses` is therefore off, and the default misses the target of at most twice the flushes of 8 nodes on 64.
