@@ -4,6 +4,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/node_assignment.h"
@@ -64,7 +65,10 @@ WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot sn
   const uint32_t plan_node_id = node.id;
   if (const auto* write = std::get_if<WriteOperator>(&node.operation)) {
     written_nodes_ = std::get<ExchangeOperator>(plan.root.operation).senders;
-    set_transaction(node, make_write_context(command_id, GetCurrentSubTransactionId()));
+    const TransactionContext context = make_write_context(command_id, GetCurrentSubTransactionId());
+    record_storage_write(
+        write->partition_column ? kAnyPartitionStorageId : write->schema.storage_id, context.gxid);
+    set_transaction(node, context);
     write_ = *write;
   }
   query_ = DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)), snapshot,
