@@ -11,7 +11,7 @@ SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
 POSTGRES_LAYERS = ["extension", "coordinator", "datanode", "postgres"]
 LAYERS = [
     *POSTGRES_LAYERS,
-    *("engine", "planner", "execution", "storage", "transaction", "network", "common"),
+    *("engine", "planner", "execution", "storage", "transaction", "network", "formats", "common"),
 ]
 
 

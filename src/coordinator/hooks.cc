@@ -40,6 +40,7 @@
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/binder/partition_pruning.h"
+#include "coordinator/query/changes/time_travel.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/change_expansion.h"
@@ -174,6 +175,7 @@ bool check_permissions(List* range_table, List* permissions, bool should_report_
 void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
   register_held_snapshots();
+  prepare_past_query(*query);
   // Partition pruning calls stable functions.
   track_statement_run(query->snapshot, [&] {
     get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
@@ -282,6 +284,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                      QueryCompletion* completion) {
   request_utility_confirmation(plan);
   refuse_shared_tablespace(*plan);
+  prepare_past_utility(plan->utilityStmt);
   call_cpp(prepare_for_utility_statement);
   prepare_scans_for_ddl(plan->utilityStmt);
   track_utility_run(plan->utilityStmt, [&] {
@@ -331,6 +334,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       end_transaction(event == XACT_EVENT_COMMIT);
       unregister_transaction_snapshots();
       reset_replay_wait();
+      reset_time_travel();
       signal_transaction_end(event == XACT_EVENT_COMMIT);
   }
 }
@@ -352,6 +356,7 @@ void initialize_statements() {
   initialize_queries();
   initialize_modifications();
   define_copy_settings();
+  define_time_travel_settings();
   register_placement_label_provider();
   register_decoding_resource_manager();
   set_write_callbacks([] { get_write_buffers().flush_all(); },

@@ -15,6 +15,7 @@ constexpr char kPrefixFile[] = "share/mpp_runtime_prefix";
 constexpr char kTimeZoneDirectory[] = "share/zoneinfo";
 constexpr char kServerProgram[] = "bin/postgres";
 constexpr char kModule[] = "lib/pg_mpp.so";
+constexpr char kArrowModule[] = "lib/pg_mpp_arrow.so";
 constexpr char kCacheDirectory[] = "/var/cache/pg_mpp";
 constexpr auto kExecutableMode = static_cast<fs::perms>(0755);
 constexpr auto kDataMode = static_cast<fs::perms>(0644);
@@ -71,6 +72,7 @@ FileList list_runtime_files(const Runtime& runtime) {
   }
   add_tree(runtime.extension_prefix, "bin/mppctl", files);
   add_tree(runtime.extension_prefix, kModule, files);
+  add_tree(runtime.extension_prefix, kArrowModule, files);
   add_libraries(runtime.server_prefix, files);
   for (const char* name : kSharedFiles) {
     add_tree(runtime.server_prefix, fs::path("share") / name, files);

@@ -63,8 +63,9 @@ size_t read_from_file(FILE* file, char* buffer, size_t capacity) {
 
 }  // namespace
 
-CopyInput::CopyInput(CopyFromState state, copy_data_source_cb callback)
+CopyInput::CopyInput(CopyFromState state, copy_data_source_cb callback, InputStream* files)
     : state_(state),
+      files_(files),
       is_client_(state->copy_src == COPY_FRONTEND),
       prefix_(state->raw_buf + state->raw_buf_index, RAW_BUF_BYTES(state)),
       byte_count_(state->bytes_processed) {
@@ -79,10 +80,11 @@ size_t CopyInput::read_bytes(char* buffer, size_t capacity) {
     prefix_offset_ += byte_count;
     return byte_count;
   }
-  const size_t byte_count = call_postgres([&] {
-    return is_client_ ? read_from_client(state_->fe_msgbuf, buffer, capacity)
-                      : read_from_file(state_->copy_file, buffer, capacity);
-  });
+  const size_t byte_count =
+      files_ != nullptr ? files_->read_bytes(buffer, capacity) : call_postgres([&] {
+        return is_client_ ? read_from_client(state_->fe_msgbuf, buffer, capacity)
+                          : read_from_file(state_->copy_file, buffer, capacity);
+      });
   is_at_end_ = byte_count == 0;
   byte_count_ += byte_count;
   pgstat_progress_update_param(PROGRESS_COPY_BYTES_PROCESSED, static_cast<int64>(byte_count_));

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "formats/arrow_module.h"
 #include "postgres/server.h"
 
 extern "C" {
@@ -15,7 +16,8 @@ namespace mpp {
 // reads from a callback instead. Methods throw PostgresError.
 class CopyInput {
  public:
-  CopyInput(CopyFromState state, copy_data_source_cb callback);
+  // The bytes are those of `files` instead, unless it is null.
+  CopyInput(CopyFromState state, copy_data_source_cb callback, InputStream* files);
 
   // Returns the number of bytes, or 0 at the end.
   size_t read_bytes(char* buffer, size_t capacity);
@@ -27,6 +29,7 @@ class CopyInput {
 
  private:
   CopyFromState state_;
+  InputStream* files_;
   bool is_client_;
   // What PostgreSQL read together with a binary header, and the part of it that was returned.
   std::string prefix_;

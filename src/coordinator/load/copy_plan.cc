@@ -65,22 +65,6 @@ std::optional<FieldForm> get_binary_form(Type type) {
   return std::nullopt;
 }
 
-CopyFormat describe_format(CopyFromState state) {
-  const CopyFormatOptions& options = state->opts;
-  long utc_offset = 0;
-  return {
-      .is_binary = options.binary,
-      .field_count = static_cast<uint16_t>(list_length(state->attnumlist)),
-      .is_csv = options.csv_mode,
-      .delimiter = options.delim[0],
-      .quote = options.csv_mode ? options.quote[0] : '"',
-      .escape = options.csv_mode ? options.escape[0] : '"',
-      .null_text = options.null_print,
-      .is_utf8 = is_utf8_input(state) && GetDatabaseEncoding() == PG_UTF8,
-      .has_byte_order_mark = may_have_byte_order_mark(state),
-      .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0};
-}
-
 Expression make_input_call(Type type) {
   Node* text = make_argument_parameter(0, TEXTOID, InvalidOid);
   Node* call = call_postgres([&] {
@@ -186,6 +170,22 @@ std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState sta
 
 }  // namespace
 
+CopyFormat describe_copy_format(CopyFromState state) {
+  const CopyFormatOptions& options = state->opts;
+  long utc_offset = 0;
+  return {
+      .is_binary = options.binary,
+      .field_count = static_cast<uint16_t>(list_length(state->attnumlist)),
+      .is_csv = options.csv_mode,
+      .delimiter = options.delim[0],
+      .quote = options.csv_mode ? options.quote[0] : '"',
+      .escape = options.csv_mode ? options.escape[0] : '"',
+      .null_text = options.null_print,
+      .is_utf8 = is_utf8_input(state) && GetDatabaseEncoding() == PG_UTF8,
+      .has_byte_order_mark = may_have_byte_order_mark(state),
+      .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0};
+}
+
 bool may_have_byte_order_mark(CopyFromState state) {
   // In a dump, that character is a part of the first value.
   return !state->opts.binary && is_utf8_input(state) && !has_dump_settings();
@@ -204,8 +204,9 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
                 "", "Convert the input to UTF8, for example with a PROGRAM that runs iconv.");
   }
   QueryPlan plan;
-  CopyScanOperator scan{
-      .format = describe_format(state), .sources = std::move(sources), .chunk_bytes = chunk_bytes};
+  CopyScanOperator scan{.format = describe_copy_format(state),
+                        .sources = std::move(sources),
+                        .chunk_bytes = chunk_bytes};
   std::optional<std::vector<ColumnSource>> columns;
   if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
       state->opts.default_print == nullptr && !state->opts.convert_selectively) {

@@ -8,6 +8,7 @@
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_plan.h"
+#include "coordinator/load/file_input.h"
 #include "coordinator/load/parallel_copy.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/write/transaction_writes.h"
@@ -52,10 +53,10 @@ CopyFeeder* current_feeder;
 // Supplies the bytes that PostgreSQL parses.
 class CopyFeeder {
  public:
-  // `sources` is empty if PostgreSQL has opened the input.
-  CopyFeeder(CopyFromState state, std::vector<CopySource> sources)
-      : state_(state), sources_(std::move(sources)) {
-    if (sources_.empty()) input_.emplace(state, read_for_postgres);
+  // `sources` is empty and `files` is null if PostgreSQL has opened the input.
+  CopyFeeder(CopyFromState state, std::vector<CopySource> sources, FileInput* files)
+      : state_(state), sources_(std::move(sources)), files_(files) {
+    if (sources_.empty()) input_.emplace(state, read_for_postgres, files);
     state->data_source_cb = read_for_postgres;
   }
 
@@ -96,6 +97,8 @@ class CopyFeeder {
  private:
   static void describe_source(void* argument) {
     const auto* feeder = static_cast<CopyFeeder*>(argument);
+    if (feeder->files_ != nullptr && !feeder->state_->relname_only)
+      feeder->files_->describe_line(feeder->state_->cur_lineno);
     const auto& copy = feeder->parallel_copy_;
     if (!copy || copy->get_current_source() == kCoordinatorIndex || feeder->state_->relname_only)
       return;
@@ -157,6 +160,7 @@ class CopyFeeder {
 
   CopyFromState state_;
   std::vector<CopySource> sources_;
+  FileInput* files_;
   std::optional<CopyInput> input_;
   std::optional<ParallelCopy> parallel_copy_;
   bool is_started_ = false;
@@ -229,7 +233,7 @@ Node* analyze_where_clause(ParseState* parse_state, ParseNamespaceItem* table, R
   return reinterpret_cast<Node*>(make_ands_implicit(canonicalize_qual(simplified, false)));
 }
 
-// The nodes check the headers of their own inputs, but BeginCopyFrom() reads one too.
+// The nodes and FileInput check the headers of their own inputs, but BeginCopyFrom() reads one too.
 int supply_binary_header(void* buffer, int /*min_count*/, int max_count) {
   return static_cast<int>(kBinaryHeader.copy(static_cast<char*>(buffer), max_count));
 }
@@ -248,6 +252,7 @@ void check_column_privileges(ParseState* parse_state, RTEPermissionInfo* permiss
 
 // Returns the row count, or nullopt to leave the statement to PostgreSQL.
 std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptions& node_options,
+                                      const std::optional<FileOptions>& file_options,
                                       ParseState* parse_state) {
   if (RecoveryInProgress() || !has_source_privilege(statement)) return std::nullopt;
   Relation relation = table_openrv(statement.relation, RowExclusiveLock);
@@ -263,9 +268,10 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
   PreventCommandIfParallelMode("COPY FROM");
   const bool reads_on_nodes = node_options.is_on_nodes;
   if (reads_on_nodes) require_file_or_program(statement);
+  const bool has_callback = reads_on_nodes || file_options;
   CopyFromState state = BeginCopyFrom(
-      parse_state, relation, filter, reads_on_nodes ? nullptr : statement.filename,
-      statement.is_program && !reads_on_nodes, reads_on_nodes ? supply_binary_header : nullptr,
+      parse_state, relation, filter, has_callback ? nullptr : statement.filename,
+      statement.is_program && !reads_on_nodes, has_callback ? supply_binary_header : nullptr,
       statement.attlist, statement.options);
   const uint64_t row_count = call_cpp([&] {
     std::vector<CopySource> sources;
@@ -273,7 +279,9 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
       sources =
           assign_import_sources(statement.filename, statement.is_program, node_options.input_count);
     lock_source_files(sources, ShareLock);
-    const uint64_t copied_row_count = CopyFeeder(state, sources).run_copy();
+    std::unique_ptr<FileInput> files;
+    if (file_options) files = std::make_unique<FileInput>(state, statement.filename, *file_options);
+    const uint64_t copied_row_count = CopyFeeder(state, sources, files.get()).run_copy();
     unlock_source_files(sources, ShareLock);
     return copied_row_count;
   });
@@ -354,10 +362,12 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
     NodeOptions node_options;
     List* const all_options = statement.options;
     statement.options = extract_node_options(statement, node_options);
+    const std::optional<FileOptions> file_options =
+        extract_file_options(statement, node_options.is_on_nodes);
     ParseState* parse_state = make_parsestate(nullptr);
     parse_state->p_sourcetext = call.query_text;
     if (const auto row_count =
-            statement.is_from ? try_copy_from(statement, node_options, parse_state)
+            statement.is_from ? try_copy_from(statement, node_options, file_options, parse_state)
                               : try_copy_to(statement, node_options.is_on_nodes, parse_state)) {
       if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, *row_count);
       CommandCounterIncrement();
@@ -365,7 +375,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
     }
     // PostgreSQL is about to raise an error, and must in no case open the file in place of the
     // nodes.
-    if (node_options.is_on_nodes) statement.options = all_options;
+    if (node_options.is_on_nodes || file_options) statement.options = all_options;
   }
   next_stage(call);
 }

@@ -36,24 +36,6 @@ constexpr char kWatchdogScript[] =
 constexpr std::string_view kExternalRoutineException = "38000";
 constexpr char kExportIdHint[] = "Put {export_id} in the name of the program's output.";
 
-// The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
-std::string_view get_file_sqlstate(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-      return "58P01";
-    case EACCES:
-    case EPERM:
-      return "42501";
-    case EISDIR:
-    case ENOTDIR:
-      return "42809";
-    case ENOSPC:
-      return sqlstate::kDiskFull;
-    default:
-      return sqlstate::kIoError;
-  }
-}
-
 void flush_parent_directory(const std::filesystem::path& path) {
   // As in PostgreSQL, a directory that cannot be opened is not flushed.
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -95,6 +77,24 @@ std::optional<std::string> find_existing_output(std::span<const std::string> pat
 }
 
 }  // namespace
+
+// The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
+std::string_view get_file_sqlstate(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return "58P01";
+    case EACCES:
+    case EPERM:
+      return "42501";
+    case EISDIR:
+    case ENOTDIR:
+      return "42809";
+    case ENOSPC:
+      return sqlstate::kDiskFull;
+    default:
+      return sqlstate::kIoError;
+  }
+}
 
 Error make_input_count_error(std::string_view input_name, uint32_t node_count) {
   return Error(sqlstate::kObjectNotInPrerequisiteState,

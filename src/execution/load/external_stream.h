@@ -12,6 +12,8 @@
 
 namespace mpp {
 
+std::string_view get_file_sqlstate(int error_number);
+
 // `input_name` describes an input that cannot show how many inputs exist, for example a program.
 Error make_input_count_error(std::string_view input_name, uint32_t node_count);
 

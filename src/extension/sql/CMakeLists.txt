@@ -23,6 +23,6 @@ file(GLOB new_fragments CONFIGURE_DEPENDS [45][0-9]_*.sql)
 add_update_script(0.2.1 ${PROJECT_VERSION} ${new_fragments} 99_privileges.sql)
 add_custom_target(extension_script ALL DEPENDS ${script} ${update_scripts})
 
-install(TARGETS pg_mpp DESTINATION ${PG_PKGLIBDIR})
+install(TARGETS pg_mpp mpp_formats DESTINATION ${PG_PKGLIBDIR})
 install(FILES ${script} ${update_scripts} ${extension_directory}/pg_mpp.control
         DESTINATION ${PG_SHAREDIR}/extension)

@@ -40,8 +40,8 @@ TransactionContext make_lookup_context(Snapshot reader) {
     throw Error(sqlstate::kFeatureNotSupported,
                 "retained snapshots cannot be used on a standby coordinator");
   }
-  TransactionContext context = make_read_context(reader);
-  // make_read_context() sets the gxid only after a write to a distributed table.
+  TransactionContext context = make_current_read_context(reader);
+  // That function sets the gxid only after a write to a distributed table.
   context.gxid = get_own_gxid();
   return context;
 }

@@ -267,6 +267,8 @@ void roll_back_subtransactions(SubTransactionId first_id) {
   note_subtransaction_rollback(state.context.gxid, ranges.back());
 }
 
+std::optional<DistributedSnapshot> past_snapshot;
+
 }  // namespace
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id) {
@@ -313,13 +315,27 @@ ShardRoute register_written_shard(ShardId shard_id) {
 
 void note_shared_table_use() { state.has_used_shared_table = true; }
 
+void set_past_snapshot(std::optional<DistributedSnapshot> snapshot) noexcept {
+  past_snapshot = std::move(snapshot);
+}
+
+bool is_reading_past() noexcept { return past_snapshot.has_value(); }
+
 TransactionContext make_read_context(Snapshot snapshot) {
+  TransactionContext context = make_current_read_context(snapshot);
+  if (past_snapshot) context.snapshot = *past_snapshot;
+  return context;
+}
+
+TransactionContext make_current_read_context(Snapshot snapshot) {
   check_transaction_is_supported();
   flush_writes();
   return make_context(snapshot, snapshot->curcid, GetCurrentSubTransactionId());
 }
 
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id) {
+  if (past_snapshot)
+    throw Error(sqlstate::kFeatureNotSupported, "cannot write while mpp.read_as_of is set");
   prepare_write();
   note_subtransaction_write(state.context.gxid);
   state.last_written_subtransaction_id =

@@ -31,7 +31,13 @@ void note_shared_table_use();
 
 // Returns the context for reading at the MVCC `snapshot`, which stays protected from cleanup for as
 // long as PostgreSQL keeps it registered or active.
+TransactionContext make_current_read_context(Snapshot snapshot);
+// The same, but with the snapshot of set_past_snapshot() if there is one.
 TransactionContext make_read_context(Snapshot snapshot);
+
+// Makes all reads use a retained snapshot, which the caller has pinned, and all writes fail.
+void set_past_snapshot(std::optional<DistributedSnapshot> snapshot) noexcept;
+bool is_reading_past() noexcept;
 
 // Returns the shard's leader, after taking the shard's write lock, which defers a planned change of
 // the leader until the transaction ends. Throws kSerializationFailure if the shard has been split.

@@ -123,6 +123,8 @@ std::optional<std::string> find_ownership_reason(const DerivedTable& table) {
 }
 
 std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Snapshot reader) {
+  // The state row has no history, so the base of the past stored rows is unknown.
+  if (is_reading_past()) return UnusableReason{"mpp.read_as_of is set"};
   std::vector<DerivedSource> sources;
   for (const DerivedSource& recorded : table.sources) {
     const bool exists = call_postgres([&] {

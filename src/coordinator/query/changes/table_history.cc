@@ -116,7 +116,73 @@ const char* find_domain_constrained_since(Oid type_oid, Gxid first_gxid) {
   return nullptr;
 }
 
+// ALTER DOMAIN validates no deleted row. The bound is the snapshot's xmin, because a constraint
+// may have the id of a subtransaction, which running_gxids omits.
+std::optional<std::string> describe_new_constraint(Oid table_oid,
+                                                   const DistributedSnapshot& snapshot,
+                                                   std::string_view snapshot_name) {
+  const char* domain_name = call_postgres([&] {
+    return find_domain_constrained_since(get_rel_type_id(table_oid), snapshot.get_xmin());
+  });
+  if (domain_name == nullptr) return std::nullopt;
+  return fmt::format(R"(Domain "{}" has a constraint that may be newer than snapshot "{}".)",
+                     domain_name, snapshot_name);
+}
+
+std::optional<std::string> describe_removed_member(const absl::flat_hash_set<Oid>& earlier_oids,
+                                                   const absl::flat_hash_set<Oid>& later_oids,
+                                                   std::string_view snapshot_name) {
+  for (const Oid member_oid : earlier_oids) {
+    if (later_oids.contains(member_oid) || !may_have_readable_rows(member_oid)) continue;
+    const char* name = find_table_name(member_oid);
+    return name == nullptr
+               ? fmt::format(R"(A partition or child table was dropped after snapshot "{}".)",
+                             snapshot_name)
+               : fmt::format(R"(Table "{}" was detached after snapshot "{}".)", name,
+                             snapshot_name);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> describe_missing_rows(const List* member_oids,
+                                                 const RetainedSnapshot& past,
+                                                 std::string_view snapshot_name) {
+  if (const Oid local_oid = find_local_member(member_oids))
+    return fmt::format(R"(Table "{}" is not distributed.)", find_table_name(local_oid));
+  const Oid table_oid = linitial_oid(member_oids);
+  const absl::flat_hash_set<Oid> past_oids = collect_past_members(table_oid, past);
+  absl::flat_hash_set<Oid> current_oids;
+  foreach_oid(member_oid, member_oids) {
+    current_oids.insert(member_oid);
+    const OpenRelation member(member_oid, NoLock);
+    if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) continue;
+    const bool is_old_storage = past.snapshot.is_finished(
+        get_creator_gxid(describe_table(member.get())->schema.storage_id));
+    // A new member with a new storage has no rows in the snapshot.
+    if (is_old_storage == past_oids.contains(member_oid)) continue;
+    return fmt::format(R"(Table "{}" was {} after snapshot "{}".)", RelationGetRelationName(member),
+                       is_old_storage ? "attached" : "created, truncated or rewritten",
+                       snapshot_name);
+  }
+  // Such a table may be newer than the snapshot.
+  if (past_oids.size() == 1 &&
+      OpenRelation(table_oid, NoLock)->rd_rel->relkind == RELKIND_PARTITIONED_TABLE)
+    return fmt::format(R"(The table had no partitions in snapshot "{}".)", snapshot_name);
+  if (auto detail = describe_removed_member(past_oids, current_oids, snapshot_name)) return detail;
+  return describe_new_constraint(table_oid, past.snapshot, snapshot_name);
+}
+
 }  // namespace
+
+void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past,
+                           std::string_view snapshot_name) {
+  if (auto detail = describe_missing_rows(member_oids, past, snapshot_name)) {
+    throw Error(sqlstate::kObjectNotInPrerequisiteState,
+                fmt::format(R"(the rows of table "{}" in snapshot "{}" are not available)",
+                            find_table_name(linitial_oid(member_oids)), snapshot_name),
+                std::move(*detail));
+  }
+}
 
 List* list_table_members(Oid table_oid) {
   const OpenRelation table(table_oid);
@@ -172,17 +238,9 @@ TableHistory::TableHistory(ChangeRequest request, const List* member_oids, Snaps
     check_members_remain(to_member_oids_, scanned_oids, *request_.to_snapshot);
   }
   check_members_remain(from_member_oids_, to_member_oids_, request_.from_snapshot);
-  // ALTER DOMAIN validates no deleted row. The bound is the snapshot's xmin, because a constraint
-  // may have the id of a subtransaction, which running_gxids omits.
-  const char* domain_name = call_postgres([&] {
-    return find_domain_constrained_since(get_rel_type_id(request_.table_oid),
-                                         from_snapshot_.get_xmin());
-  });
-  if (domain_name != nullptr) {
-    throw_missing_history(
-        fmt::format(R"(Domain "{}" has a constraint that may be newer than snapshot "{}".)",
-                    domain_name, request_.from_snapshot));
-  }
+  if (auto detail =
+          describe_new_constraint(request_.table_oid, from_snapshot_, request_.from_snapshot))
+    throw_missing_history(std::move(*detail));
   if (!to_snapshot_) check_visible_members_are_scanned(request_.table_oid, scanned_oids, reader);
 }
 
@@ -205,15 +263,8 @@ VersionRange TableHistory::select_versions(Relation member, StorageId storage_id
 
 void TableHistory::check_members_remain(const OidSet& earlier_oids, const OidSet& later_oids,
                                         std::string_view snapshot_name) const {
-  for (const Oid member_oid : earlier_oids) {
-    if (later_oids.contains(member_oid) || !may_have_readable_rows(member_oid)) continue;
-    const char* name = find_table_name(member_oid);
-    throw_missing_history(
-        name == nullptr
-            ? fmt::format(R"(A partition or child table was dropped after snapshot "{}".)",
-                          snapshot_name)
-            : fmt::format(R"(Table "{}" was detached after snapshot "{}".)", name, snapshot_name));
-  }
+  if (auto detail = describe_removed_member(earlier_oids, later_oids, snapshot_name))
+    throw_missing_history(std::move(*detail));
 }
 
 void TableHistory::throw_missing_history(std::string detail) const {

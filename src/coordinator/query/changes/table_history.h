@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/query/changes/change_clause.h"
 #include "storage/version_range.h"
 
@@ -19,6 +20,11 @@ List* list_planned_members(Oid table_oid, const List* range_table);
 Oid find_local_member(const List* member_oids);
 // Returns false for a partitioned table without a leaf partition.
 bool has_leaf_member(const List* member_oids);
+
+// Throws unless a scan of `member_oids`, a result of list_table_members(), at `past` returns
+// exactly the rows that the table had then.
+void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past,
+                           std::string_view snapshot_name);
 
 class TableHistory {
  public:

@@ -1,0 +1,183 @@
+#include "coordinator/query/changes/time_travel.h"
+
+#include <absl/algorithm/container.h>
+
+#include <array>
+
+#include "coordinator/cluster/session/retained_snapshots.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/derived/catalog/derived_lookup.h"
+#include "coordinator/derived/catalog/storage_table.h"
+#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/query/changes/table_history.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "catalog/namespace.h"
+#include "nodes/nodeFuncs.h"
+#include "rewrite/rowsecurity.h"
+#include "tcop/utility.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/plancache.h"
+#include "utils/rls.h"
+}
+
+namespace mpp {
+namespace {
+
+char* read_as_of;
+
+// The value of `read_as_of` at the transaction's first query, and the snapshot that it names.
+std::optional<std::string> selected_name;
+RetainedSnapshot selected_snapshot;
+
+void select_snapshot(Snapshot reader) {
+  if (selected_name == read_as_of) return;
+  const bool is_past = *read_as_of != '\0';
+  if (selected_name || (is_past && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
+    constexpr std::string_view kActiveTransaction = "25001";
+    throw Error(kActiveTransaction,
+                "mpp.read_as_of has changed after the transaction's first query or write", {},
+                "Set it before that statement, or start a new transaction.");
+  }
+  if (is_past) {
+    selected_snapshot = resolve_named_snapshot(read_as_of, reader);
+    set_past_snapshot(selected_snapshot.snapshot);
+  }
+  selected_name = read_as_of;
+}
+
+void refuse_write(const char* command_name) {
+  ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+          errmsg("cannot execute %s while mpp.read_as_of is set", command_name),
+          errhint("Run RESET mpp.read_as_of, and start a new transaction."));
+}
+
+bool may_read_tables(Expr* expression) {
+  return has_descendant(expression, [](Node* node, Index) {
+    const auto is_user_function = [](Oid function_oid, void*) {
+      return function_oid >= FirstNormalObjectId;
+    };
+    return IsA(node, SubLink) ||
+           call_postgres([&] { return check_functions_in_node(node, is_user_function, nullptr); });
+  });
+}
+
+// A policy that reads a table would see its past rows, such as a permission that is now revoked.
+void check_policies(Oid table_oid, Oid role_oid) {
+  if (call_postgres([&] { return check_enable_rls(table_oid, role_oid, true); }) != RLS_ENABLED)
+    return;
+  const OpenRelation table(table_oid);
+  foreach_ptr(RowSecurityPolicy, policy, table->rd_rsdesc->policies) {
+    if (policy->qual == nullptr || !may_read_tables(policy->qual)) continue;
+    throw_error(sqlstate::kFeatureNotSupported,
+                R"(mpp.read_as_of does not support policy "{}" of table "{}", )"
+                "which may read other tables",
+                policy->policy_name, RelationGetRelationName(table));
+  }
+}
+
+// C-style code. An incremental view is computed from its sources, which the plan also lists.
+bool is_user_table(Oid relation_oid) {
+  return relation_oid >= FirstNormalObjectId &&
+         absl::c_linear_search(std::array{RELKIND_RELATION, RELKIND_PARTITIONED_TABLE,
+                                          RELKIND_MATVIEW, RELKIND_FOREIGN_TABLE},
+                               get_rel_relkind(relation_oid)) &&
+         get_rel_namespace(relation_oid) != get_namespace_oid("mpp", true) &&
+         !is_storage_table(relation_oid);
+}
+
+void check_planned_tables(const PlannedStmt& plan) {
+  absl::flat_hash_set<Oid> member_oids;
+  const auto check_table = [&](Oid table_oid) {
+    if (!call_postgres([&] { return is_user_table(table_oid); }) || is_derived_table(table_oid))
+      return;
+    const List* members = list_table_members(table_oid);
+    check_past_rows_exist(members, selected_snapshot, read_as_of);
+    foreach_oid(member_oid, members) member_oids.insert(member_oid);
+  };
+  foreach_node(RTEPermissionInfo, permission, plan.permInfos) {
+    check_table(permission->relid);
+    check_policies(permission->relid, permission->checkAsUser);
+  }
+  foreach_node(RangeTblEntry, entry, plan.rtable) {
+    if (!member_oids.contains(entry->relid)) check_table(entry->relid);
+  }
+}
+
+bool is_read_only_utility(Node* statement) {
+  switch (nodeTag(statement)) {
+    case T_CallStmt:
+    case T_ClosePortalStmt:
+    case T_DeallocateStmt:
+    case T_DeclareCursorStmt:
+    case T_DiscardStmt:
+    case T_DoStmt:
+    case T_ExecuteStmt:
+    case T_ExplainStmt:
+    case T_FetchStmt:
+    case T_ListenStmt:
+    case T_LockStmt:
+    case T_PrepareStmt:
+    case T_TransactionStmt:
+    case T_UnlistenStmt:
+    case T_VariableSetStmt:
+    case T_VariableShowStmt:
+      return true;
+    case T_CopyStmt:
+      return !castNode(CopyStmt, statement)->is_from;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void define_time_travel_settings() {
+  const auto invalidate_plans = [](const char* new_value, void*) {
+    if (read_as_of != nullptr && std::string_view(new_value) != read_as_of) ResetPlanCache();
+  };
+  DefineCustomStringVariable(
+      "mpp.read_as_of", "The named snapshot that queries read.",
+      "An empty string selects the current rows.", &read_as_of, "", PGC_USERSET,
+      GUC_EXPLAIN | GUC_DISALLOW_IN_FILE,
+      [](char** value, void**, GucSource source) {
+        GUC_check_errdetail("Only a session can set mpp.read_as_of.");
+        return **value == '\0' || (source >= PGC_S_CLIENT && source != PGC_S_TEST);
+      },
+      invalidate_plans, nullptr);
+}
+
+void prepare_past_query(QueryDesc& query) {
+  call_cpp([&] { select_snapshot(query.snapshot); });
+  if (!is_reading_past()) return;
+  PlannedStmt* plan = query.plannedstmt;
+  if (!CommandIsReadOnly(plan)) refuse_write(CreateCommandName(as_node(plan)));
+  if (query.dest != nullptr && query.dest->mydest == DestIntoRel) refuse_write("CREATE TABLE AS");
+  // This refuses functions that write without a statement, such as nextval().
+  XactReadOnly = true;
+  // A parallel worker cannot resolve the snapshot. ExecutorRun starts workers only in a first run.
+  query.already_executed |= plan->parallelModeNeeded;
+  call_cpp([&] { check_planned_tables(*plan); });
+}
+
+void prepare_past_utility(Node* statement) {
+  if (*read_as_of == '\0' && !is_reading_past()) return;
+  if (!is_read_only_utility(statement)) refuse_write(CreateCommandName(statement));
+  if (!IsA(statement, CopyStmt) || castNode(CopyStmt, statement)->relation == nullptr) return;
+  const Oid table_oid =
+      RangeVarGetRelid(castNode(CopyStmt, statement)->relation, AccessShareLock, false);
+  call_cpp([&] {
+    select_snapshot(GetActiveSnapshot());
+    if (!is_derived_table(table_oid))
+      check_past_rows_exist(list_table_members(table_oid), selected_snapshot, read_as_of);
+  });
+}
+
+void reset_time_travel() {
+  selected_name.reset();
+  set_past_snapshot(std::nullopt);
+}
+
+}  // namespace mpp

@@ -1,0 +1,24 @@
+#pragma once
+
+// The setting mpp.read_as_of. A transaction's first query fixes its value, so that all cursors and
+// functions of that transaction read one snapshot. All functions report errors with ereport.
+
+#include "postgres/server.h"
+
+extern "C" {
+#include "executor/execdesc.h"
+}
+
+namespace mpp {
+
+void define_time_travel_settings();
+
+// These two run before each statement. They select the transaction's snapshot, and refuse writes
+// and tables without history.
+void prepare_past_query(QueryDesc& query);
+void prepare_past_utility(Node* statement);
+
+// Called at the end of each transaction.
+void reset_time_travel();
+
+}  // namespace mpp
