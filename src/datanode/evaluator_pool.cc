@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
 
+#include <algorithm>
+
 #include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "common/vector_builder.h"
@@ -73,7 +75,8 @@ std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& cal
   IdleEvaluators& evaluators = is_slow ? background_evaluators_ : foreground_evaluators_;
   if (is_slow) blocking_scope.emplace(kUncharged);
   std::optional<EvaluatorSocket> connection =
-      is_slow ? evaluators.take_connection_in_order(context) : evaluators.take_connection();
+      is_slow ? evaluators.take_connection_in_order(context, evaluation.max_row_time)
+              : evaluators.take_connection();
   if (!connection) {
     blocking_scope.emplace(kUncharged);
     evaluators.wait_for_connection(evaluation.stall_detector);
@@ -95,7 +98,8 @@ std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& cal
     if (std::exchange(last_time, time) != time) evaluators.note_progress();
     stall_detector.count_wait(time.count());
     if (!start_time) start_time = time;
-    if (time - *start_time > evaluation.max_row_time && evaluators.has_waiters())
+    const std::chrono::nanoseconds row_time = time - *start_time;
+    if (row_time > evaluation.max_row_time && evaluators.has_shorter_waiter(row_time))
       throw RowPreempted();
   };
   std::optional<std::string> frame;
@@ -131,9 +135,9 @@ std::optional<EvaluatorSocket> EvaluatorPool::IdleEvaluators::pop_connection() {
 }
 
 EvaluatorSocket EvaluatorPool::IdleEvaluators::take_connection_in_order(
-    const EvaluationContext& context) {
+    const EvaluationContext& context, std::chrono::nanoseconds max_row_time) {
   MutexLock lock(mutex_);
-  const auto position = waiters_.insert(waiters_.end(), &context);
+  const auto position = waiters_.insert(waiters_.end(), max_row_time);
   const absl::Cleanup leave = [&]() MPP_REQUIRES(mutex_) {
     waiters_.erase(position);
     connection_added_.notify_all();
@@ -157,9 +161,9 @@ void EvaluatorPool::IdleEvaluators::wait_for_connection(StallDetector& stall_det
   stall_detector.count_wait(progress_);
 }
 
-bool EvaluatorPool::IdleEvaluators::has_waiters() {
+bool EvaluatorPool::IdleEvaluators::has_shorter_waiter(std::chrono::nanoseconds row_time) {
   const MutexLock lock(mutex_);
-  return !waiters_.empty();
+  return !waiters_.empty() && std::ranges::min(waiters_) < row_time;
 }
 
 void EvaluatorPool::IdleEvaluators::add_connection(EvaluatorSocket connection) {

@@ -31,8 +31,8 @@ class EvaluatorPool final : public PostgresEvaluator {
   // The state of one call of evaluate().
   struct Evaluation {
     StallDetector stall_detector;
-    // After this much processor time for one row, a background evaluator is given to the next
-    // waiter. It doubles each time, so a row takes at most twice its own time.
+    // After this much processor time for one row, a background evaluator can be preempted. It
+    // doubles each time, so a row takes at most twice its own time.
     std::chrono::nanoseconds max_row_time = std::chrono::milliseconds(500);
   };
 
@@ -44,11 +44,14 @@ class EvaluatorPool final : public PostgresEvaluator {
     // Returns nullopt if none is idle.
     std::optional<EvaluatorSocket> take_connection();
     // Waits behind the earlier callers of this method. Throws if the query is cancelled.
-    EvaluatorSocket take_connection_in_order(const EvaluationContext& context);
+    EvaluatorSocket take_connection_in_order(const EvaluationContext& context,
+                                             std::chrono::nanoseconds max_row_time);
     // Returns when one may be idle, and at the latest after a few milliseconds.
     void wait_for_connection(StallDetector& stall_detector);
     void add_connection(EvaluatorSocket connection);
-    bool has_waiters();
+    // Whether a waiter's max_row_time is below `row_time`. Yielding to a waiter with a longer one
+    // would double that waiter's limit for each doubling of the caller's.
+    bool has_shorter_waiter(std::chrono::nanoseconds row_time);
     // Tells the waiters that an evaluator of this kind works.
     void note_progress() { ++progress_; }
 
@@ -60,7 +63,8 @@ class EvaluatorPool final : public PostgresEvaluator {
     Mutex mutex_;
     std::condition_variable connection_added_;
     std::vector<EvaluatorSocket> connections_ ABSL_GUARDED_BY(mutex_);
-    std::list<const EvaluationContext*> waiters_ ABSL_GUARDED_BY(mutex_);
+    // The max_row_time of each waiter, in the order of arrival.
+    std::list<std::chrono::nanoseconds> waiters_ ABSL_GUARDED_BY(mutex_);
   };
 
   // Returns nullopt, after a wait, if the request must be sent again.
