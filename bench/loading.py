@@ -32,6 +32,7 @@ class LoadOptions:
     stream_count: int = 4
     # The generator's path on the data nodes, which then produce the fact tables themselves.
     node_generator: str | None = None
+    node_stream_count: int = 1
     workload: str = "jarrow"
 
 
@@ -97,8 +98,10 @@ def copy_view(options: LoadOptions, table: str, byte_counts: list[int]) -> None:
             copy_file(options.target, table, file, byte_counts, 0)
 
 
-def copy_on_nodes(options: LoadOptions, table: str, generator_path: str) -> None:
-    arguments = f"{table} {options.row_count} {{node_index}} {{node_count}} {options.seed}"
+def copy_on_nodes(options: LoadOptions, table: str, generator_path: str, index: int) -> None:
+    stream_count = options.node_stream_count
+    part = f"$(({{node_index}} * {stream_count} + {index})) $(({{node_count}} * {stream_count}))"
+    arguments = f"{table} {options.row_count} {part} {options.seed}"
     with connect_server(options.target) as connection:
         statement = sql.SQL("COPY {} FROM PROGRAM {} (FORMAT csv, ON_NODES)")
         connection.execute(
@@ -117,7 +120,10 @@ def copy_table(options: LoadOptions, table: str) -> None:
     if options.workload != "jarrow":
         tasks = [partial(copy_view, options, table, byte_counts)]
     elif options.node_generator and table in FACT_TABLES:
-        tasks = [partial(copy_on_nodes, options, table, options.node_generator)]
+        tasks = [
+            partial(copy_on_nodes, options, table, options.node_generator, index)
+            for index in range(options.node_stream_count)
+        ]
     start_time = time.perf_counter()
 
     def format_progress() -> str:

@@ -27,6 +27,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Matching aggregations against views](view-matching.md)
 - [Reading an incremental view by name](named-views.md)
 - [Copies and views in the main job](derived-main-job.md)
+- [The main job on many machines, with copies and views](terabyte.md)
 - [The catalog of copies and incremental views](derived-catalog.md)
 - [Maintaining copies and incremental views](view-maintenance.md)
 - [Reading a copy with its difference](reading-copies.md)
