@@ -309,6 +309,18 @@ TEST_P(MeshTest, BothEndsNoticeAOneWayPartitionAndReconnect) {
   coordinator.wait_for(&TestNode::connections, 2);
 }
 
+TEST_P(MeshTest, UnansweredHandshakeTimesOutAndIsRepeated) {
+  TestNode node(make_options(0));
+  Proxy proxy(endpoints_[0].port);
+  std::unique_lock lock(proxy.mutex);
+  MeshOptions options = make_options(kCoordinatorIndex, 400, &proxy);
+  options.data_nodes.resize(1);
+  TestNode coordinator(options);
+  EXPECT_THAT(coordinator.wait_for(&TestNode::failures)[0], HasSubstr("did not answer within"));
+  lock.unlock();
+  coordinator.wait_for(&TestNode::connections);
+}
+
 TEST_P(MeshTest, SenderNoticesALostMessageOnAnIdleConnection) {
   TestNode receiver(make_options(0, 400));
   Proxy proxy(endpoints_[0].port);
