@@ -1,8 +1,10 @@
 #include "coordinator/failover/partner_link.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <libpq-fe.h>
 #include <poll.h>
 
@@ -41,6 +43,15 @@ bool is_shutdown_error(const PGresult* result) {
          has_field(PG_DIAG_SOURCE_FUNCTION, "ProcessInterrupts");
 }
 
+// libpq reports error numbers only as text: one line for each address that it has tried, with hints
+// on lines that start with a tab.
+bool have_all_addresses_refused(std::string_view message) {
+  const std::string refusal = std::generic_category().message(ECONNREFUSED);
+  return absl::c_all_of(absl::StrSplit(message, '\n'), [&](std::string_view line) {
+    return line.starts_with('\t') || absl::StrContains(line, refusal);
+  });
+}
+
 }  // namespace
 
 PartnerLink::PartnerLink() : thread_(start_thread("mpp partner", [this] { keep_connected(); })) {}
@@ -76,10 +87,8 @@ void PartnerLink::keep_connected() {
       if (!connection_string.empty()) poll_partner(connection_string);
     } catch (const Error& error) {
       {
-        // libpq reports the error number only as text.
         const MutexLock lock(mutex_);
-        observation_.is_partner_port_closed =
-            absl::StrContains(error.what(), std::generic_category().message(ECONNREFUSED));
+        observation_.is_partner_port_closed = have_all_addresses_refused(error.what());
       }
       if (std::exchange(logged_failure_, error.what()) == error.what() || is_stopping_) continue;
       write_log(fmt::format("the partner coordinator is not available: {}", error.what()));
