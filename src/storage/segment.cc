@@ -1,5 +1,7 @@
 #include "storage/segment.h"
 
+#include <absl/base/call_once.h>
+
 #include <algorithm>
 #include <array>
 #include <numeric>
@@ -57,14 +59,25 @@ class SegmentHeader : public CachedObject {
   struct ColumnEntry {
     // Returns whether the column is one of `columns`, and its directory is not cached.
     [[nodiscard]] bool is_missing(std::span<const ColumnSchema> columns) const {
-      return std::ranges::count(columns, column_number, &ColumnSchema::column_number) > 0 &&
-             !column.find();
+      const auto schema = std::ranges::find(columns, column_number, &ColumnSchema::column_number);
+      return schema != columns.end() && !get_slot(schema->type.id).find();
     }
+
+    // An integer column has a slot for each width, because its vectors have the reader's type.
+    [[nodiscard]] const CacheSlot<EncodedColumn>& get_slot(TypeId read_type_id) const {
+      if (read_type_id == type_id || !is_integer(read_type_id)) return column;
+      absl::call_once(integer_slots_flag, [&] { integer_slots = std::make_unique<IntegerSlots>(); });
+      return (*integer_slots)[fmt::underlying(read_type_id) - fmt::underlying(TypeId::kInt16)];
+    }
+
+    using IntegerSlots = std::array<CacheSlot<EncodedColumn>, 3>;
 
     ColumnNumber column_number = 0;
     TypeId type_id = TypeId::kInt64;
     ByteRange range;
     CacheSlot<EncodedColumn> column;
+    mutable absl::once_flag integer_slots_flag;
+    mutable std::unique_ptr<IntegerSlots> integer_slots;
   };
 
   explicit SegmentHeader(std::shared_ptr<const SegmentSource> source) : source_(std::move(source)) {
@@ -102,9 +115,9 @@ class SegmentHeader : public CachedObject {
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::span<const ColumnEntry> get_entries() const { return entries_; }
 
-  [[nodiscard]] std::shared_ptr<const EncodedColumn> read_column(const ColumnEntry& entry) const {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> read_column(const ColumnEntry& entry, TypeId type_id) const {
     return source_->run_verification([&] {
-      return std::make_shared<const EncodedColumn>(source_, entry.range, entry.type_id, row_count_,
+      return std::make_shared<const EncodedColumn>(source_, entry.range, type_id, row_count_,
                                                    row_count_ > kMaxSmallRowCount);
     });
   }
@@ -114,17 +127,19 @@ class SegmentHeader : public CachedObject {
     const auto entry =
         std::ranges::find(entries_, schema.column_number, &ColumnEntry::column_number);
     if (entry == entries_.end()) return nullptr;
-    if (entry->type_id != schema.type.id) {
+    // A narrower type reads the dead rows of a subtransaction that had widened the column.
+    const TypeId type_id = schema.type.id;
+    if (entry->type_id != type_id && !(is_integer(entry->type_id) && is_integer(type_id))) {
       throw_corruption(
           source_->get_name(),
           fmt::format("column {} has type {} instead of {}", schema.column_number,
                       fmt::underlying(entry->type_id), fmt::underlying(schema.type.id)));
     }
     if (access == CacheAccess::kTransient) {
-      const auto cached = entry->column.find();
-      return cached && cached->are_all_groups_in_memory() ? cached : read_column(*entry);
+      const auto cached = entry->get_slot(type_id).find();
+      return cached && cached->are_all_groups_in_memory() ? cached : read_column(*entry, type_id);
     }
-    return entry->column.get_or_create([&] { return read_column(*entry); }, access);
+    return entry->get_slot(type_id).get_or_create([&] { return read_column(*entry, type_id); }, access);
   }
 
  private:
@@ -231,7 +246,7 @@ void verify_segment(const std::shared_ptr<const SegmentSource>& source) {
   source->run_verification([&] {
     const SegmentHeader header(source);
     for (const SegmentHeader::ColumnEntry& entry : header.get_entries()) {
-      header.read_column(entry)->load_all_chunks();
+      header.read_column(entry, entry.type_id)->load_all_chunks();
     }
   });
 }

@@ -10,6 +10,7 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_type_d.h"
 #include "commands/tablecmds.h"
 #include "nodes/makefuncs.h"
@@ -80,6 +81,57 @@ void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
   });
 }
 
+// C-style code. Returns whether a USING clause is absent, the column, or its cast to `type_oid`.
+bool is_plain_conversion(Node* clause, std::string_view column_name, Oid type_oid) {
+  if (clause == nullptr) return true;
+  if (IsA(clause, TypeCast)) {
+    const auto* cast = castNode(TypeCast, clause);
+    return cast->typeName->typmods == NIL &&
+           LookupTypeNameOid(nullptr, cast->typeName, true) == type_oid &&
+           is_plain_conversion(cast->arg, column_name, type_oid);
+  }
+  if (!IsA(clause, ColumnRef)) return false;
+  const List* fields = castNode(ColumnRef, clause)->fields;
+  return list_length(fields) == 1 && IsA(linitial(fields), String) &&
+         column_name == strVal(linitial(fields));
+}
+
+// Locks the table's descendants, as the statement will.
+bool are_all_rows_distributed(Oid table_oid) {
+  List* member_oids =
+      call_postgres([&] { return find_all_inheritors(table_oid, AccessExclusiveLock, nullptr); });
+  foreach_oid(member_oid, member_oids) {
+    const OpenRelation member(member_oid, NoLock);
+    if (member->rd_rel->relkind != RELKIND_PARTITIONED_TABLE && !is_distributed_table(member.get()))
+      return false;
+  }
+  return true;
+}
+
+// Returns false unless `command` only widens an integer. Segments, hashes and datums are the same
+// for all widths, so the conversion becomes a RelabelType, for which PostgreSQL keeps the rows.
+bool widen_integer_in_catalog(Oid table_oid, AlterTableCmd* command) {
+  const std::optional<std::pair<Oid, Oid>> types = find_storage_change(table_oid, command);
+  constexpr std::pair<Oid, Oid> kWidenings[] = {
+      {INT2OID, INT4OID}, {INT2OID, INT8OID}, {INT4OID, INT8OID}};
+  if (!types || std::ranges::count(kWidenings, *types) == 0 || !are_all_rows_distributed(table_oid))
+    return false;
+  auto* column = castNode(ColumnDef, command->def);
+  return call_postgres([&] {
+    const AttrNumber number = get_attnum(table_oid, command->name);
+    // PostgreSQL refuses a conversion expression for a generated column.
+    if (get_attgenerated(table_oid, number) != '\0' ||
+        !is_plain_conversion(column->raw_default, command->name, types->second)) {
+      return false;
+    }
+    Var* value = makeVar(1, number, types->first, -1, InvalidOid, 0);
+    column->raw_default = nullptr;
+    column->cooked_default = reinterpret_cast<Node*>(
+        makeRelabelType(&value->xpr, types->second, -1, InvalidOid, COERCE_IMPLICIT_CAST));
+    return true;
+  });
+}
+
 // C-style code, as are the two functions below.
 List* list_typed_tables(Oid type_oid) {
   ScanKeyData key;
@@ -137,13 +189,13 @@ std::vector<Oid> list_tables_to_rewrite(const AlterTableStmt* statement, Oid com
 
 }  // namespace
 
-void force_type_rewrites(AlterTableStmt* statement) {
+void prepare_type_changes(AlterTableStmt* statement) {
   foreach_node(AlterTableCmd, command, statement->cmds) {
     if (command->subtype != AT_AlterColumnType) continue;
     // The lock, which the command needs anyway, keeps the old type from changing.
     const Oid table_oid =
         call_postgres([&] { return AlterTableLookupRelation(statement, AccessExclusiveLock); });
-    if (may_be_distributed(table_oid, true)) force_type_rewrite(table_oid, command);
+    if (may_be_distributed(table_oid, true) && !widen_integer_in_catalog(table_oid, command)) force_type_rewrite(table_oid, command);
   }
 }
 

@@ -2,7 +2,7 @@
 
 // PostgreSQL keeps the stored rows if a cast does not change a datum's bytes, but the data nodes
 // store some such types differently (integer and oid, or timestamp and timestamptz). These
-// functions make PostgreSQL rewrite the table in that case. They throw Error or PostgresError.
+// functions make PostgreSQL rewrite the table in that case, and keep its rows when an integer column is widened. They throw Error or PostgresError.
 
 #include <absl/functional/function_ref.h>
 
@@ -17,7 +17,7 @@ extern "C" {
 namespace mpp {
 
 // Edits the ALTER COLUMN ... TYPE commands of an ALTER TABLE statement.
-void force_type_rewrites(AlterTableStmt* statement);
+void prepare_type_changes(AlterTableStmt* statement);
 
 // For ALTER TYPE ... ALTER ATTRIBUTE ... CASCADE, whose commands cannot have a USING clause. Calls
 // `alter_type` while the affected typed tables are detached from the type, then applies the same

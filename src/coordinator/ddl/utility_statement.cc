@@ -5,6 +5,7 @@
 #include <list>
 #include <set>
 
+#include "coordinator/access/constraint_validation.h"
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
@@ -142,7 +143,7 @@ void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
       command->def = reinterpret_cast<Node*>(definitions);
     }
   }
-  force_type_rewrites(statement);
+  prepare_type_changes(statement);
 }
 
 // A new key needs a rewrite. Upgrading PostgreSQL's ShareLock for it could deadlock with the
@@ -208,6 +209,14 @@ PlacementOptions prepare_statement(Node* statement) {
     check_database_template(castNode(CreatedbStmt, statement));
   }
   return options;
+}
+
+ValidationScope choose_validation_scope(Node* statement) {
+  if (!IsA(statement, AlterTableStmt)) return ValidationScope::kNone;
+  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
+    if (command->subtype == AT_AttachPartition) return ValidationScope::kConstraintsAndBounds;
+  }
+  return ValidationScope::kConstraints;
 }
 
 // This frame holds no object with a destructor, since PostgreSQL's errors pass through it.
@@ -286,12 +295,14 @@ void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
     running_statements.emplace_back();
     if (can_change_tables(call.plan->utilityStmt)) running_statements.back().emplace();
   });
+  const ValidationScope outer_scope = exchange_validation_scope(choose_validation_scope(call.plan->utilityStmt));
   PG_TRY();
   {
     run_statement(call, next_stage);
   }
   PG_FINALLY();
   {
+    exchange_validation_scope(outer_scope);
     running_statements.resize(outer_statement_count);
   }
   PG_END_TRY();

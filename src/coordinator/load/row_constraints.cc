@@ -26,14 +26,6 @@ namespace mpp {
 namespace {
 
 // C-style code.
-BooleanTest* make_violation(void* constraint) {
-  BooleanTest* test = makeNode(BooleanTest);
-  test->arg = static_cast<Expr*>(constraint);
-  test->booltesttype = IS_FALSE;
-  return test;
-}
-
-// C-style code.
 Node* substitute_domain_value(Node* node, void* column) {
   if (node == nullptr) return nullptr;
   if (!IsA(node, CoerceToDomainValue)) {
@@ -118,6 +110,13 @@ Expression bind_predicate(Relation relation, const TableDescriptor& table, Node*
 }
 
 }  // namespace
+
+BooleanTest* make_violation(void* constraint) {
+  BooleanTest* test = makeNode(BooleanTest);
+  test->arg = static_cast<Expr*>(constraint);
+  test->booltesttype = IS_FALSE;
+  return test;
+}
 
 bool reads_pseudocolumn(void* expression) {
   return has_descendant(

@@ -29,6 +29,8 @@ std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
 // Returns whether an expression on a table's row reads a system column or the whole row.
 bool reads_pseudocolumn(void* expression);
 
+// Returns `constraint IS FALSE`. C-style code.
+BooleanTest* make_violation(void* constraint);
 // Returns a `constraint IS FALSE` for each enforced CHECK constraint, and for the partition bounds.
 List* list_violations(Relation relation);
 

@@ -1,0 +1,155 @@
+#include "coordinator/access/constraint_validation.h"
+
+#include "coordinator/load/row_constraints.h"
+#include "coordinator/load/write_plan.h"
+#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/query/evaluation_error.h"
+#include "planner/expression_constructors.h"
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/xact.h"
+#include "catalog/partition.h"
+#include "catalog/pg_constraint.h"
+#include "nodes/makefuncs.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/partcache.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+ValidationScope current_scope = ValidationScope::kNone;
+
+struct NewConstraints {
+  List* not_null_columns = NIL;
+  List* conditions = NIL;
+};
+
+// C-style code. PostgreSQL marks a constraint as validated before its scan, so the result includes
+// all that the statement validates.
+NewConstraints list_new_constraints(Relation relation) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_constraint_conrelid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(RelationGetRelid(relation)));
+  Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
+  SysScanDesc scan =
+      systable_beginscan(catalog, ConstraintRelidTypidNameIndexId, true, nullptr, 1, &key);
+  NewConstraints result;
+  while (HeapTuple tuple = systable_getnext(scan)) {
+    const auto* constraint = reinterpret_cast<Form_pg_constraint>(GETSTRUCT(tuple));
+    if (!constraint->convalidated ||
+        !TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(tuple->t_data))) {
+      continue;
+    }
+    if (constraint->contype == CONSTRAINT_NOTNULL) {
+      result.not_null_columns = lappend_int(result.not_null_columns, extractNotNullColumn(tuple));
+    } else if (constraint->contype == CONSTRAINT_CHECK) {
+      const Datum source = SysCacheGetAttrNotNull(CONSTROID, tuple, Anum_pg_constraint_conbin);
+      result.conditions = lappend(result.conditions, stringToNode(TextDatumGetCString(source)));
+    }
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return result;
+}
+
+// C-style code. The cached bounds of such a table may predate a new sibling of that ancestor.
+bool is_below_default_partition(Relation relation) {
+  List* ancestors = get_partition_ancestors(RelationGetRelid(relation));
+  foreach_oid(ancestor_oid, ancestors) {
+    if (list_member_oid(ancestors, get_default_partition_oid(ancestor_oid))) return true;
+  }
+  return false;
+}
+
+// Returns nullopt if the nodes cannot evaluate a constraint.
+std::optional<Expression> bind_new_violations(Relation relation, const TableDescriptor& table,
+                                              const QueryPlan& plan,
+                                              const std::vector<ColumnId>& columns) {
+  NewConstraints constraints = call_postgres([&] { return list_new_constraints(relation); });
+  if (current_scope == ValidationScope::kConstraintsAndBounds) {
+    if (call_postgres([&] { return is_below_default_partition(relation); })) return std::nullopt;
+    call_postgres([&] {
+      if (List* bounds = RelationGetPartitionQual(relation))
+        constraints.conditions = lappend(constraints.conditions, make_ands_explicit(bounds));
+    });
+  }
+  std::vector<Expression> violations;
+  foreach_int(column_number, constraints.not_null_columns) {
+    const size_t index = table.get_column_index(static_cast<ColumnNumber>(column_number));
+    violations.push_back(make_is_null(make_column(plan, columns[index])));
+  }
+  foreach_ptr(Node, condition, constraints.conditions) {
+    Node* predicate = call_postgres([&] { return as_node(make_violation(condition)); });
+    auto violation = bind_row_predicate(relation, predicate, {columns.begin(), columns.end()});
+    if (!violation) return std::nullopt;
+    violations.push_back(std::move(*violation));
+  }
+  if (violations.empty()) return std::nullopt;
+  if (violations.size() == 1) return std::move(violations.front());
+  return make_operation(ExpressionKind::kOr, kBoolType, std::move(violations));
+}
+
+std::unique_ptr<DistributedQuery> start_filtered_scan(QueryPlan plan, ScanOperator scan,
+                                                      const Expression& filter,
+                                                      const std::vector<ColumnId>& output_columns,
+                                                      double row_count, Snapshot snapshot) {
+  std::erase_if(scan.columns, [&](const ScanColumn& column) {
+    return std::ranges::count(output_columns, column.column_id) == 0 &&
+           !references_columns(filter, {&column.column_id, 1});
+  });
+  std::vector<ColumnId> scanned_columns;
+  for (const ScanColumn& column : scan.columns) scanned_columns.push_back(column.column_id);
+  ExchangeOperator gather{.senders = {scan.is_replicated ? kAnyNode : kShardNodes},
+                          .receivers = {kCoordinatorIndex}};
+  PlanNode rows{FilterOperator{{filter}}, {}, output_columns, 1, 1};
+  rows.children.push_back({std::move(scan), {}, scanned_columns, 2, row_count});
+  plan.root = {std::move(gather), {}, output_columns, 0, 1};
+  plan.root.children.push_back(std::move(rows));
+  return DistributedQuery::start(std::make_shared<QueryPlan>(std::move(plan)), snapshot);
+}
+
+}  // namespace
+
+ValidationScope exchange_validation_scope(ValidationScope scope) {
+  return std::exchange(current_scope, scope);
+}
+
+std::optional<std::unique_ptr<DistributedQuery>> start_violation_scan(
+    Relation relation, Snapshot snapshot, const std::vector<ColumnSchema>& columns) {
+  // A new expression of a virtual column is validated without a change to pg_constraint.
+  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  if (current_scope == ValidationScope::kNone ||
+      (constraints != nullptr && constraints->has_generated_virtual)) {
+    return std::nullopt;
+  }
+  const std::shared_ptr<const TableDescriptor> table = describe_visible_table(relation, snapshot);
+  QueryPlan plan;
+  ScanOperator scan{.storage_id = table->schema.storage_id,
+                    .is_replicated = table->placement == Placement::kReplicated};
+  std::vector<ColumnId> column_ids;
+  for (const ColumnSchema& column : columns)
+    scan.columns.push_back({column_ids.emplace_back(plan.add_column(column.type)), column});
+  const std::optional<Expression> filter = bind_new_violations(relation, *table, plan, column_ids);
+  if (!filter) return std::nullopt;
+  const auto start_scan = [&](const std::vector<ColumnId>& output_columns) {
+    return start_filtered_scan(plan, scan, *filter, output_columns,
+                               std::max<double>(relation->rd_rel->reltuples, 1), snapshot);
+  };
+  try {
+    // The first query decodes only the columns of the constraints.
+    if (Batch batch; !start_scan({column_ids.back()})->fetch_batch(batch)) return nullptr;
+  } catch (const Error& error) {
+    // PostgreSQL's order of evaluation decides between this error and a violation.
+    if (!is_evaluation_error(error)) throw;
+    return std::nullopt;
+  }
+  return start_scan(column_ids);
+}
+
+}  // namespace mpp

@@ -1,0 +1,23 @@
+#pragma once
+
+// ALTER TABLE validates CHECK constraints, NOT NULL constraints and partition bounds by scanning
+// the table with the latest snapshot. The data nodes reduce that scan to the violating rows, for
+// the first of which PostgreSQL raises its own error. Functions throw Error or PostgresError.
+
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/distributed_query.h"
+
+namespace mpp {
+
+// What the innermost running utility statement may validate.
+enum class ValidationScope : uint8_t { kNone, kConstraints, kConstraintsAndBounds };
+
+// Returns the previous scope. Does not throw.
+ValidationScope exchange_validation_scope(ValidationScope scope);
+
+// Returns a query for `columns` of the violating rows, or null if there are none. Returns nullopt
+// if PostgreSQL must check every row. `columns` must start with those of the table's schema.
+std::optional<std::unique_ptr<DistributedQuery>> start_violation_scan(
+    Relation relation, Snapshot snapshot, const std::vector<ColumnSchema>& columns);
+
+}  // namespace mpp
