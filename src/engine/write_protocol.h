@@ -200,6 +200,8 @@ struct ReadByKeyReply {
 // Starts compaction and cleanup of the storage, and replies when nothing more can be done (VACUUM).
 struct CompactStorage {
   TableSchema schema;
+  // Only records the sort order, which the periodic merges then apply.
+  bool is_deferred = false;
 };
 
 struct GetStorageSizes {

@@ -66,7 +66,8 @@ class SegmentHeader : public CachedObject {
     // An integer column has a slot for each width, because its vectors have the reader's type.
     [[nodiscard]] const CacheSlot<EncodedColumn>& get_slot(TypeId read_type_id) const {
       if (read_type_id == type_id || !is_integer(read_type_id)) return column;
-      absl::call_once(integer_slots_flag, [&] { integer_slots = std::make_unique<IntegerSlots>(); });
+      absl::call_once(integer_slots_flag,
+                      [&] { integer_slots = std::make_unique<IntegerSlots>(); });
       return (*integer_slots)[fmt::underlying(read_type_id) - fmt::underlying(TypeId::kInt16)];
     }
 
@@ -115,7 +116,8 @@ class SegmentHeader : public CachedObject {
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::span<const ColumnEntry> get_entries() const { return entries_; }
 
-  [[nodiscard]] std::shared_ptr<const EncodedColumn> read_column(const ColumnEntry& entry, TypeId type_id) const {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> read_column(const ColumnEntry& entry,
+                                                                 TypeId type_id) const {
     return source_->run_verification([&] {
       return std::make_shared<const EncodedColumn>(source_, entry.range, type_id, row_count_,
                                                    row_count_ > kMaxSmallRowCount);
@@ -139,7 +141,8 @@ class SegmentHeader : public CachedObject {
       const auto cached = entry->get_slot(type_id).find();
       return cached && cached->are_all_groups_in_memory() ? cached : read_column(*entry, type_id);
     }
-    return entry->get_slot(type_id).get_or_create([&] { return read_column(*entry, type_id); }, access);
+    return entry->get_slot(type_id).get_or_create([&] { return read_column(*entry, type_id); },
+                                                  access);
   }
 
  private:

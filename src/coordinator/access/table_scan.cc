@@ -189,8 +189,8 @@ class TableScan {
                call_postgres([] { return RegisterSnapshot(GetLatestSnapshot()); });
   }
 
-  // ATRewriteTable() is the only caller that begins a scan outside an executor, with a snapshot that
-  // is not active, and fetches its rows in a per-tuple memory context.
+  // ATRewriteTable() is the only caller that begins a scan outside an executor, with a snapshot
+  // that is not active, and fetches its rows in a per-tuple memory context.
   [[nodiscard]] bool is_alter_table_scan() const {
     return (handle_.base.rs_flags & SO_TYPE_SEQSCAN) != 0 && IsMVCCSnapshot(snapshot_) &&
            snapshot_->active_count == 0 &&

@@ -42,30 +42,31 @@ namespace {
 constexpr double kDefaultRowCount = 2550;
 
 // Skips the replicas that are down, unless a shard has no other.
-std::map<NodeIndex, CompactStorage> make_compaction_requests(const TableDescriptor& table) {
+std::map<NodeIndex, CompactStorage> make_compaction_requests(const TableDescriptor& table,
+                                                             bool is_deferred) {
   std::map<NodeIndex, CompactStorage> requests;
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   for (const Shard& shard : get_table_shards(*map, table)) {
     for (const auto& [node_index, replica_id] : shard.replicas) {
-      if (is_node_up(node_index)) requests[node_index] = {table.schema};
+      if (is_node_up(node_index)) requests[node_index] = {table.schema, is_deferred};
     }
     if (std::ranges::none_of(shard.replicas, [&](ReplicaLocation replica) {
           return requests.contains(replica.node_index);
         }))
-      requests[shard.get_leader_node()] = {table.schema};
+      requests[shard.get_leader_node()] = {table.schema, is_deferred};
   }
   return requests;
 }
 
 // A compaction is idempotent, so it is repeated like a read after the loss of a node.
-void compact_storage(const TableDescriptor& table) {
+void compact_storage(const TableDescriptor& table, bool is_deferred = false) {
   for (ReadRetry retry;;) {
     retry.start_attempt();
     try {
       // A node whose disk hangs stays connected after its removal.
-      request_from_nodes<EmptyReply>(make_compaction_requests(table), [](NodeIndex node_index) {
-        return has_listed_replica(*get_shard_map(), node_index);
-      });
+      request_from_nodes<EmptyReply>(
+          make_compaction_requests(table, is_deferred),
+          [](NodeIndex node_index) { return has_listed_replica(*get_shard_map(), node_index); });
       return;
     } catch (const Error& error) {
       if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !retry.should_retry(error))
@@ -292,6 +293,8 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
                         InvalidMultiXactId, nullptr, nullptr, true);
   });
 }
+
+void send_sort_order(const TableDescriptor& table) { compact_storage(table, /*is_deferred=*/true); }
 
 void note_transient_table(Relation transient) {
   // The storage id of a temporary table is in the catalog.

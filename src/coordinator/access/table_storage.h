@@ -21,6 +21,9 @@ void drop_database_storages(Oid database_oid);
 // once.
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels);
 
+// Makes the data nodes sort the segments by schema.order_by in the background.
+void send_sort_order(const TableDescriptor& table);
+
 // Called when PostgreSQL has created the transient table into which it will rewrite another.
 void note_transient_table(Relation transient);
 // The same if a distributed table is about to become a heap table.

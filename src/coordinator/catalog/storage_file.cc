@@ -11,6 +11,7 @@
 #include "postgres/error_boundary.h"
 
 extern "C" {
+#include "access/generic_xlog.h"
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "catalog/pg_namespace_d.h"
@@ -19,6 +20,7 @@ extern "C" {
 #include "commands/seclabel.h"
 #include "storage/bufmgr.h"
 #include "storage/smgr.h"
+#include "utils/timestamp.h"
 }
 
 namespace mpp {
@@ -36,6 +38,8 @@ struct StorageRecord {
   StorageId storage_id;
   // Differs from the file's database in a copy made by CREATE DATABASE.
   Oid database_oid;
+  // 0 until mpp.order_by changes within this storage.
+  uint32_t order_version;
 };
 
 // The record is in the special space, where a heap page never has user data.
@@ -203,6 +207,33 @@ StorageId read_storage_id(Relation relation) {
                 RelationGetRelationName(relation));
   }
   return *storage_id;
+}
+
+uint32_t read_order_version(Relation relation) {
+  return call_postgres([&] {
+    const Buffer buffer = ReadBuffer(relation, 0);
+    LockBuffer(buffer, BUFFER_LOCK_SHARE);
+    const uint32_t version =
+        reinterpret_cast<StorageRecord*>(BufferGetPage(buffer) + kRecordOffset)->order_version;
+    UnlockReleaseBuffer(buffer);
+    return version;
+  });
+}
+
+// SET TABLESPACE and the reset of an unlogged table return the version to 0, but keep the segments.
+// The clock makes the next version exceed theirs.
+void advance_order_version(Relation relation) {
+  call_postgres([&] {
+    const Buffer buffer = ReadBuffer(relation, 0);
+    LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
+    GenericXLogState* change = GenericXLogStart(relation);
+    auto* record = reinterpret_cast<StorageRecord*>(
+        GenericXLogRegisterBuffer(change, buffer, GENERIC_XLOG_FULL_IMAGE) + kRecordOffset);
+    record->order_version = std::max(record->order_version + 1,
+                                     static_cast<uint32_t>(GetCurrentTimestamp() / USECS_PER_SEC));
+    GenericXLogFinish(change);
+    UnlockReleaseBuffer(buffer);
+  });
 }
 
 // Release 0.2.0 could reuse the id of an orphaned file for a table of another database.

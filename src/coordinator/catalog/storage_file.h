@@ -28,6 +28,10 @@ void release_storage_file(Relation relation);
 void overwrite_storage_file(Relation relation, StorageId storage_id);
 StorageId read_storage_id(Relation relation);
 
+// A term of TableSchema::design_version. A rollback does not undo its increase.
+uint32_t read_order_version(Relation relation);
+void advance_order_version(Relation relation);
+
 // Reads the files of a database to which this session need not be connected.
 std::vector<StorageId> list_database_storages(Oid database_oid);
 

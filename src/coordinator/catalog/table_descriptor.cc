@@ -71,11 +71,14 @@ TableDescriptor build_descriptor(Relation relation) {
   const OpenRelation original(table.relation_oid, NoLock);
   PlacementLabels labels =
       read_placement_labels(table.relation_oid, RelationGetNumberOfAttributes(relation));
-  if (RELKIND_HAS_STORAGE(relation->rd_rel->relkind))
+  if (RELKIND_HAS_STORAGE(relation->rd_rel->relkind)) {
     table.schema.storage_id = read_storage_id(relation);
+    if (!RELATION_IS_OTHER_TEMP(relation))
+      table.schema.design_version += read_order_version(relation);
+  }
   table.schema.columns = describe_columns(RelationGetDescr(relation));
   table.schema.order_by = std::move(labels.order_by);
-  // Only DROP COLUMN changes `order_by` without a new storage, so the dropped columns are counted.
+  // DROP COLUMN also changes `order_by` without a new storage, so the dropped columns are counted.
   table.schema.design_version +=
       RelationGetNumberOfAttributes(relation) - table.schema.columns.size();
   table.placement = choose_placement(labels.is_replicated, labels.distribution_columns);

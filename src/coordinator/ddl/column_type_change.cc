@@ -195,7 +195,8 @@ void prepare_type_changes(AlterTableStmt* statement) {
     // The lock, which the command needs anyway, keeps the old type from changing.
     const Oid table_oid =
         call_postgres([&] { return AlterTableLookupRelation(statement, AccessExclusiveLock); });
-    if (may_be_distributed(table_oid, true) && !widen_integer_in_catalog(table_oid, command)) force_type_rewrite(table_oid, command);
+    if (may_be_distributed(table_oid, true) && !widen_integer_in_catalog(table_oid, command))
+      force_type_rewrite(table_oid, command);
   }
 }
 
@@ -224,6 +225,9 @@ void check_stored_types(Relation table, const std::vector<ColumnSchema>& old_col
     const auto old_column =
         std::ranges::find(old_columns, column.column_number, &ColumnSchema::column_number);
     if (old_column == old_columns.end() || old_column->type.id == column.type.id) continue;
+    if (is_integer(old_column->type.id) && is_integer(column.type.id) &&
+        old_column->type.id < column.type.id)
+      continue;
     throw Error(
         sqlstate::kFeatureNotSupported,
         fmt::format("the new type of column \"{}\" needs a rewrite of distributed table \"{}\"",

@@ -2,7 +2,8 @@
 
 // PostgreSQL keeps the stored rows if a cast does not change a datum's bytes, but the data nodes
 // store some such types differently (integer and oid, or timestamp and timestamptz). These
-// functions make PostgreSQL rewrite the table in that case, and keep its rows when an integer column is widened. They throw Error or PostgresError.
+// functions make PostgreSQL rewrite the table in that case, and keep its rows when an integer
+// column is widened. They throw Error or PostgresError.
 
 #include <absl/functional/function_ref.h>
 

@@ -8,6 +8,7 @@
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/placement_rules.h"
+#include "coordinator/ddl/sort_order.h"
 #include "coordinator/ddl/unlogged_tables.h"
 #include "coordinator/derived/catalog/copy_definition.h"
 #include "coordinator/write/transaction_writes.h"
@@ -159,7 +160,7 @@ void DdlStatement::note_created_table(Relation table) {
   const ExpectedTable expected = *std::exchange(expected_table_, {});
   if (!expected.options.is_empty()) require_distributed_table(table);
   if (!is_distributed_table(table) && !is_partitioned(table)) return;
-  PlacementLabels labels;
+  PlacementLabels labels{.order_by = expected.default_order};
   if (expected.source_oid != InvalidOid) {
     const OpenRelation source(expected.source_oid, AccessShareLock);
     apply_placement_options(table, get_inherited_options(source.get()), labels);
@@ -242,6 +243,10 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   const bool is_empty =
       change.is_new && !get_transaction_writes().written_table_oids.contains(table->rd_id);
   if (!is_distributed || is_empty) return write_labels();
+  if (!has_unchecked_key && labels.is_replicated == old_labels.is_replicated &&
+      labels.distribution_columns == old_labels.distribution_columns) {
+    return change_sort_order(table, labels);
+  }
   rewrite_storage(table, write_labels);
   // An index that was built before the table became replicated has not been validated.
   if (!old_labels.is_replicated && describe_table(table)->has_checked_index) {

@@ -22,6 +22,10 @@ class DdlStatement {
   // The next table with this name that PostgreSQL creates gets the placement of `source_oid`, if
   // that is valid, and then the options.
   void expect_table(std::string name, PlacementOptions options, Oid source_oid);
+  // Sets the sort order of that table, unless its options have one.
+  void set_default_order(std::vector<ColumnNumber> columns) {
+    if (expected_table_) expected_table_->default_order = std::move(columns);
+  }
   void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
 
   // `catalog_oid` is the system catalog in which an object was created or altered.
@@ -36,6 +40,7 @@ class DdlStatement {
     std::string name;
     PlacementOptions options;
     Oid source_oid = InvalidOid;
+    std::vector<ColumnNumber> default_order;
   };
 
   struct TableChange {

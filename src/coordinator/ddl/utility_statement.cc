@@ -12,6 +12,7 @@
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
+#include "coordinator/ddl/sort_order.h"
 #include "coordinator/ddl/stored_size_functions.h"
 #include "coordinator/ddl/subscriptions.h"
 #include "coordinator/ddl/unlogged_foreign_keys.h"
@@ -66,12 +67,17 @@ Oid find_relation(const RangeVar* name) {
   return call_postgres([&] { return RangeVarGetRelid(name, NoLock, true); });
 }
 
-// Returns the target of CREATE TABLE AS, also below EXPLAIN, or null.
-IntoClause* find_into_clause(Node* statement) {
+// Returns the statement if it is CREATE TABLE AS, also below EXPLAIN, or null.
+CreateTableAsStmt* find_create_table_as(Node* statement) {
   if (IsA(statement, ExplainStmt)) statement = castNode(ExplainStmt, statement)->query;
   if (IsA(statement, Query)) statement = castNode(Query, statement)->utilityStmt;
   if (statement == nullptr || !IsA(statement, CreateTableAsStmt)) return nullptr;
-  return castNode(CreateTableAsStmt, statement)->into;
+  return castNode(CreateTableAsStmt, statement);
+}
+
+IntoClause* find_into_clause(Node* statement) {
+  const CreateTableAsStmt* create = find_create_table_as(statement);
+  return create != nullptr ? create->into : nullptr;
 }
 
 // Returns whether a temporary table without options can do all that it could as a heap table.
@@ -201,6 +207,9 @@ PlacementOptions prepare_statement(Node* statement) {
   } else if (IntoClause* into = find_into_clause(statement)) {
     prepare_table_creation(into->rel, into->options, into->accessMethod, InvalidOid, false,
                            into->onCommit);
+    const CreateTableAsStmt& create = *find_create_table_as(statement);
+    if (DdlStatement* current = get_current_statement(); current && create.objtype == OBJECT_TABLE)
+      current->set_default_order(list_query_order(create));
   } else if (IsA(statement, AlterTableStmt)) {
     prepare_alter_table(castNode(AlterTableStmt, statement), options);
   } else if (IsA(statement, IndexStmt)) {
@@ -295,7 +304,8 @@ void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
     running_statements.emplace_back();
     if (can_change_tables(call.plan->utilityStmt)) running_statements.back().emplace();
   });
-  const ValidationScope outer_scope = exchange_validation_scope(choose_validation_scope(call.plan->utilityStmt));
+  const ValidationScope outer_scope =
+      exchange_validation_scope(choose_validation_scope(call.plan->utilityStmt));
   PG_TRY();
   {
     run_statement(call, next_stage);
@@ -310,7 +320,10 @@ void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
 }
 
 void finish_ddl_transaction() {
-  call_cpp([] { run_outside_statement(convert_postponed_tables); });
+  call_cpp([] {
+    run_outside_statement(convert_postponed_tables);
+    send_changed_sort_orders();
+  });
 }
 
 void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number) {

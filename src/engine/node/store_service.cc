@@ -273,6 +273,10 @@ void StoreService::handle(const Requester& requester, ListUndecidedTransactions 
 }
 
 void StoreService::handle(const Requester& requester, const CompactStorage& request) {
+  if (request.is_deferred) {
+    compactor_.adopt_design(request.schema);
+    return replies_.send_reply_after_flush(requester, EmptyReply{});
+  }
   compactor_.vacuum_storage(request.schema, [this, requester](std::optional<ErrorInfo> error) {
     // The flush also removes the replaced files.
     if (!error) return replies_.send_reply_after_flush(requester, EmptyReply{});

@@ -83,6 +83,16 @@ void Compactor::start_maintenance() {
   });
 }
 
+void Compactor::adopt_design(const TableSchema& schema) {
+  const SegmentDesign design = get_segment_design(schema);
+  {
+    const NodeStore::Lock lock = store_.acquire_lock();
+    for (const TableId table_id : store_.list_table_ids({&schema.storage_id, 1}))
+      store_.find_table(table_id)->adopt_design(design);
+  }
+  start_maintenance();
+}
+
 void Compactor::vacuum_storage(const TableSchema& schema,
                                std::function<void(std::optional<ErrorInfo>)> done) {
   const MergePolicy policy{MergeSize::kLarge, 2, max_merge_bytes_, get_segment_design(schema)};

@@ -24,6 +24,8 @@ class Compactor {
   void note_query() { last_request_time_ = Clock::now(); }
   // Call after the coverage has changed; starts cleanup and all merges.
   void start_maintenance();
+  // Makes the periodic merges sort the storage by schema.order_by.
+  void adopt_design(const TableSchema& schema);
   // Cleans and merges the storage as far as possible, then calls `done`.
   void vacuum_storage(const TableSchema& schema,
                       std::function<void(std::optional<ErrorInfo>)> done);

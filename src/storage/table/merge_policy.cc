@@ -54,13 +54,22 @@ bool has_many_dead_rows(const TableSegment& segment) {
   return segment.versions.get_dead_count() * ratio >= row_count;
 }
 
-bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
+// A merge gives its outputs the table's design, so this is true only once for each row and design.
+bool has_outdated_order(const Table& table, const TableSegment& segment) {
+  const TableDesign& design = table.get_design();
+  const SegmentDesign& old_design = segment.stored->metadata.design;
+  return design.version > old_design.version &&
+         std::ranges::mismatch(design.order_by, old_design.order_by).in1 != design.order_by.end();
+}
+
+bool needs_rewrite(const Table& table, const Candidate& candidate, const MergePolicy& policy) {
   const SegmentMetadata& metadata = candidate.segment->stored->metadata;
   const uint64_t dead_count = metadata.row_count - candidate.row_count;
   if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
   // The dead rows may hold nearly all bytes. If the leader alone rewrote such a segment, its small
   // output would not be sent to the followers, and they would keep the dead rows.
-  return has_many_dead_rows(*candidate.segment) &&
+  return (has_many_dead_rows(*candidate.segment) ||
+          has_outdated_order(table, *candidate.segment)) &&
          (candidate.row_count <= kMaxSmallMergeRowCount) == (policy.size == MergeSize::kSmall);
 }
 
@@ -303,7 +312,7 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   for (const SegmentId segment_id : segment_ids) {
     const std::optional<Candidate> candidate = describe_candidate(table, segment_id, policy);
     if (!candidate) continue;
-    const bool is_rewritten = needs_rewrite(*candidate, policy);
+    const bool is_rewritten = needs_rewrite(table, *candidate, policy);
     if (!rewrite && is_rewritten) rewrite = candidate;
     if (policy.size == MergeSize::kSmall &&
         !is_small_merge(candidate->row_count, candidate->byte_count)) {
@@ -320,7 +329,8 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
     if (is_mergeable(*candidate, policy)) {
       groups[{segment.versions.get_owner(), segment.stored->metadata.column_set_hash}].push_back(
           *candidate);
-    } else if (!needs_search && !has_many_dead_rows(segment)) {
+    } else if (!needs_search && !has_many_dead_rows(segment) &&
+               !has_outdated_order(table, segment)) {
       table.get_catalog().dismiss_merge_candidate(policy.size, segment_id);
     }
   }
@@ -351,7 +361,7 @@ std::vector<SegmentId> list_merge_backlog(Table& table, uint64_t max_byte_count)
   for (auto& [segment_id, segment] : table.get_segments()) {
     if (segment.is_being_merged) {
       backlog.push_back(segment_id);
-    } else if (has_many_dead_rows(segment)) {
+    } else if (has_many_dead_rows(segment) || has_outdated_order(table, segment)) {
       segment.is_being_merged = true;
       planned_segments.push_back(&segment);
       backlog.push_back(segment_id);

@@ -57,7 +57,7 @@ void SegmentCatalog::update_stamps(SegmentId segment_id, const RowVersions& vers
     last_stamp = std::max(last_stamp, stamps->rbegin()->first);
   }
   set_stamp_range(segment_id, first_stamp, last_stamp);
-  for (auto& segment_ids : merge_candidate_ids_) segment_ids.insert(segment_id);
+  add_merge_candidate(segment_id);
 }
 
 void SegmentCatalog::finish_cleanup(SegmentId segment_id, const RowVersions& versions,

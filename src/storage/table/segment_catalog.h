@@ -52,6 +52,9 @@ class SegmentCatalog {
     const auto& segment_ids = merge_candidate_ids_[static_cast<size_t>(size)];
     return {segment_ids.begin(), segment_ids.end()};
   }
+  void add_merge_candidate(SegmentId segment_id) {
+    for (auto& segment_ids : merge_candidate_ids_) segment_ids.insert(segment_id);
+  }
   void dismiss_merge_candidate(MergeSize size, SegmentId segment_id) {
     merge_candidate_ids_[static_cast<size_t>(size)].erase(segment_id);
   }

@@ -276,6 +276,7 @@ void Table::adopt_design(const SegmentDesign& design) {
   TableDesign new_design{design.version, design.order_by};
   if (design.version < record_.design.version || new_design == record_.design) return;
   record_.design = std::move(new_design);
+  for (const auto& [segment_id, segment] : segments_) catalog_.add_merge_candidate(segment_id);
   write_table_record();
 }
 
