@@ -108,6 +108,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [An analyst's and an operator's work on an untuned schema](analyst-workload.md)
 - [Checking the promises](promise-check.md)
 - [PostgreSQL's regression suite on distributed tables](regression-suite.md)
+- [Schema changes](schema-changes.md)
 - [Intermittent test failures](intermittent-test-failures.md)
 - [The duration of `make test`](test-duration.md)
 - [The figures of release 0.1.0](release-0.1-figures.md)
