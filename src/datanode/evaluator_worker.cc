@@ -20,6 +20,8 @@
 #include "postgres/time_zone_data.h"
 
 extern "C" {
+#include "access/parallel.h"
+#include "access/xact.h"
 #include "catalog/pg_authid.h"
 #include "storage/ipc.h"
 #include "storage/latch.h"
@@ -57,6 +59,14 @@ void handle_timer() {
   if (!active_request.is_too_slow && !connection->is_peer_closed()) return;
   QueryCancelPending = true;
   InterruptPending = true;
+}
+
+// Applies to the following transactions. PostgreSQL asserts that the caller of its only setter is a
+// parallel worker.
+void set_transaction_start_time(TimestampTz start_time) {
+  const int worker_number = std::exchange(ParallelWorkerNumber, 0);
+  SetParallelStartTimestamps(start_time, start_time);
+  ParallelWorkerNumber = worker_number;
 }
 
 class RequestHandler {
@@ -98,6 +108,8 @@ class RequestHandler {
       const auto requirements = deserialize<CallRequirements>(request.requirements);
       check_time_zones(requirements);
       if (is_outdated_) return EvaluatorOutdated();
+      if (requirements.transaction_start_time)
+        set_transaction_start_time(*requirements.transaction_start_time);
       return evaluate_request(request, requirements.routines);
     } catch (...) {
       if (active_request.is_too_slow) return RowTooSlow();
@@ -122,7 +134,7 @@ class RequestHandler {
 
   // Sets is_outdated_ if a new process may have the session's rules, and throws if it would not.
   void check_time_zones(const CallRequirements& requirements) {
-    const auto& [zone_hash, files_hash, routines] = requirements;
+    const auto& [zone_hash, files_hash, routines, start_time] = requirements;
     if ((!zone_hash || zone_hash == hash_session_time_zone()) &&
         (!files_hash ||
          (files_hash == initial_files_hash_ && files_hash == hash_time_zone_files()))) {

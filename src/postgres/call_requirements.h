@@ -16,6 +16,8 @@ struct CallRequirements {
   std::optional<uint64_t> time_zone_files_hash;
   // If there are any, the last one replaces the `text` of the call.
   std::vector<Routine> routines;
+  // The session's, if the call parses dates or times: the inputs "now" and "today" read it.
+  std::optional<int64_t> transaction_start_time;
 };
 
 }  // namespace mpp

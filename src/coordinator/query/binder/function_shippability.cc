@@ -8,6 +8,7 @@
 
 extern "C" {
 #include "access/htup_details.h"
+#include "access/xact.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_database.h"
 #include "catalog/pg_proc.h"
@@ -167,9 +168,7 @@ bool is_portable_node(Node* node) {
     case T_CaseWhen:
       return true;
     case T_CoerceViaIO:
-      // The inputs "now" and "today" read the start time of the transaction.
-      return contains_type(kPortableTypes, as<CoerceViaIO>(node)->resulttype) &&
-             !contains_type(kDateTimeTypes, as<CoerceViaIO>(node)->resulttype);
+      return contains_type(kPortableTypes, as<CoerceViaIO>(node)->resulttype);
     case T_RowCompareExpr:
       foreach_oid(collation_oid, as<RowCompareExpr>(node)->inputcollids) {
         if (!is_portable_collation(collation_oid)) return false;
@@ -282,20 +281,27 @@ bool can_evaluate_on_nodes(Node* expression) {
          !has_descendant(expression, [](Node* node, Index) { return !is_portable_node(node); });
 }
 
-void add_time_zone_requirements(Node* expression, CallRequirements& requirements) {
+void add_time_requirements(Node* expression, CallRequirements& requirements) {
   const auto has_zoned_type = [](Node* node, Index) {
     constexpr Oid kZonedTypes[] = {TIMESTAMPTZOID, TIMETZOID, TSTZRANGEOID};
     return !IsA(node, List) && !IsA(node, CaseWhen) && contains_type(kZonedTypes, exprType(node));
+  };
+  const auto parses_date_or_time = [](Node* node, Index) {
+    return IsA(node, CoerceViaIO) && contains_type(kDateTimeTypes, exprType(node));
   };
   const auto can_name_zone = [&](Node* node, Index depth) {
     const auto reads_zone_name = [](Oid function_oid, void*) {
       const std::string_view symbol = get_builtin_symbol(function_oid);
       return symbol.ends_with("zone") || symbol.ends_with("_in") || symbol == "to_timestamp";
     };
-    return (IsA(node, CoerceViaIO) && has_zoned_type(node, depth)) ||
+    return parses_date_or_time(node, depth) ||
            call_postgres([&] { return check_functions_in_node(node, reads_zone_name, nullptr); });
   };
-  if (!has_descendant(expression, has_zoned_type)) return;
+  if (has_descendant(expression, parses_date_or_time)) {
+    requirements.transaction_start_time = GetCurrentTransactionStartTimestamp();
+  } else if (!has_descendant(expression, has_zoned_type)) {
+    return;
+  }
   requirements.session_time_zone_hash = hash_session_time_zone();
   if (has_descendant(expression, can_name_zone))
     requirements.time_zone_files_hash = hash_time_zone_files();
@@ -303,7 +309,7 @@ void add_time_zone_requirements(Node* expression, CallRequirements& requirements
 
 CallRequirements find_call_requirements(Node* expression) {
   CallRequirements requirements;
-  add_time_zone_requirements(expression, requirements);
+  add_time_requirements(expression, requirements);
   return requirements;
 }
 

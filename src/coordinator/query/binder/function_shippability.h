@@ -43,6 +43,6 @@ bool is_portable_node(Node* node);
 
 // Precondition: can_evaluate_on_nodes(expression).
 CallRequirements find_call_requirements(Node* expression);
-void add_time_zone_requirements(Node* expression, CallRequirements& requirements);
+void add_time_requirements(Node* expression, CallRequirements& requirements);
 
 }  // namespace mpp

@@ -247,7 +247,7 @@ class RoutineBuilder {
       rewrite_statements(statement.alternative, routine);
       if (statement.expression.empty()) continue;
       Expr* planned = plan_expression(statement.expression);
-      add_time_zone_requirements(as_node(planned), requirements_);
+      add_time_requirements(as_node(planned), requirements_);
       statement.expression = rewrite_to_string(as_node(planned), routine);
     }
   }
