@@ -9,6 +9,10 @@ On 20 million rows, `SET NOT NULL` and `ADD CHECK` took 10 s each, and `int` to 
 | Wider integer | The conversion becomes a `RelabelType`; a segment opens an integer column with the reader's type. Merges keep widths apart | Letting PostgreSQL rewrite into the same storage: it clears the missing values of added columns |
 | Sort order | A version in the storage file; the order is sent before the commit, and merges rewrite older segments | A version in a security label: `pg_dump` would emit it |
 
+The validation scan was first recognized by the names of two memory contexts. An extension's function that scans a table
+while `ALTER TABLE` evaluates it would have matched, and seen only violating rows. The scan must now begin in the very context
+in which the statement started.
+
 10 million rows of five columns, 3 nodes in `/dev/shm`, three runs on a shared machine. The old code was not timed on this table.
 
 | Statement | ms |

@@ -59,6 +59,40 @@ def test_partition_bounds_have_the_outcome_of_postgres(items):
     items.assert_same_result("SELECT id, small * 4000000000 FROM days")
 
 
+def test_validation_runs_on_the_nodes(items, connection):
+    connection.execute("CREATE TABLE days (LIKE items) PARTITION BY RANGE (day)")
+    messages = []
+    connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
+    connection.execute("SET client_min_messages = debug1")
+    connection.execute("ALTER TABLE items ALTER day SET NOT NULL")
+    connection.execute("DO $$ BEGIN ALTER TABLE items ADD CHECK (small < 50); END $$")
+    connection.execute("ALTER TABLE days ATTACH PARTITION items FOR VALUES FROM (0) TO (1000)")
+    assert messages.count('verifying table "items" on the data nodes') == 3
+
+
+def test_other_scans_of_the_statement_see_all_rows(items):
+    items.execute("CREATE TABLE days (day int PRIMARY KEY)")
+    items.execute("INSERT INTO days SELECT generate_series(0, 998)")
+    items.execute(
+        """CREATE FUNCTION count_items() RETURNS bigint STABLE LANGUAGE plpgsql AS $$
+        DECLARE item record; row_count bigint := 0;
+        BEGIN
+          FOR item IN SELECT ctid FROM items LOOP row_count := row_count + 1; END LOOP;
+          RETURN row_count;
+        END $$"""
+    )
+    for command in [
+        "ADD row_count bigint DEFAULT count_items()",
+        "ADD FOREIGN KEY (day) REFERENCES days",
+        "ADD EXCLUDE (day WITH =)",
+        "ADD UNIQUE (id, day)",
+        "ADD random_value float DEFAULT random()",
+        "SET ACCESS METHOD heap",
+    ]:
+        items.assert_same_outcome(f"ALTER TABLE items ADD CHECK (id < 30000), {command}")
+    items.assert_same_result("SELECT id, small, day, label, row_count FROM items")
+
+
 def test_validation_sees_rows_committed_after_the_snapshot(items, connect):
     session = connect()
     session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
@@ -95,6 +129,57 @@ def test_wider_integers_keep_the_storage(items, connection):
         items.assert_same_result("SELECT items::text FROM items WHERE id = 77")
         items.assert_same_result("SELECT items::text FROM items WHERE id > 19990 OR id < 0")
         items.assert_same_result("SELECT small::text, sum(id)::text FROM items GROUP BY small")
+
+
+def test_widened_keys_find_the_older_rows(items):
+    items.execute("CREATE TABLE parts (id int PRIMARY KEY REFERENCES items, amount smallint)")
+    items.execute("INSERT INTO parts SELECT id, small FROM items WHERE id % 3 <> 0")
+    for table in ["items", "parts"]:
+        items.execute(f"ALTER TABLE {table} ALTER id TYPE bigint")
+        for statement in [
+            f"INSERT INTO {table} VALUES (-1)",
+            f"INSERT INTO {table} VALUES (4294967297)",
+            "INSERT INTO parts VALUES (3)",
+            "DELETE FROM items WHERE id = 4",
+            f"INSERT INTO {table} SELECT generate_series(1, 300) ON CONFLICT DO NOTHING",
+            "INSERT INTO items SELECT * FROM items ON CONFLICT (id) DO UPDATE SET day = items.id",
+            "UPDATE parts SET amount = amount + 1 WHERE id IN (-1, 7, 4294967297)",
+        ]:
+            items.assert_same_outcome(statement)
+        items.assert_same_result("SELECT * FROM items FULL JOIN parts USING (id)")
+        items.assert_same_result("SELECT * FROM items WHERE id IN (1, 4294967298)")
+
+
+def test_snapshots_read_a_widened_column(items, connection):
+    rows_query = "SELECT id, small FROM items"
+    old_rows = set(connection.execute(rows_query))
+    connection.execute("SELECT mpp.create_snapshot('narrow')")
+    connection.execute("DELETE FROM items WHERE id % 5 = 0")
+    connection.execute("ALTER TABLE items ALTER id TYPE bigint, ALTER small TYPE bigint")
+    connection.execute("UPDATE items SET small = small - 5000000000 WHERE id % 7 = 0")
+    connection.execute("VACUUM items")
+    new_rows = set(connection.execute(rows_query))
+    changes = "SELECT (data).id, (data).small FROM mpp.get_changes(NULL::items, 'narrow')"
+    assert set(connection.execute(f"{changes} WHERE sign < 0")) == old_rows - new_rows
+    assert set(connection.execute(f"{changes} WHERE sign > 0")) == new_rows - old_rows
+    with connection.transaction():
+        connection.execute("SET LOCAL mpp.read_as_of = 'narrow'")
+        assert set(connection.execute(rows_query)) == old_rows
+    connection.execute("SELECT mpp.drop_snapshot('narrow')")
+
+
+def test_incremental_view_beside_a_widened_column(items, connection):
+    query = "SELECT day, count(*), sum(small) FROM items GROUP BY day"
+    connection.execute(f"CREATE MATERIALIZED VIEW totals WITH (mpp.incremental) AS {query}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("ALTER TABLE items ALTER small TYPE bigint")
+    items.execute("DELETE FROM items WHERE id % 5 = 0")
+    items.execute("ALTER TABLE items ALTER id TYPE bigint")
+    for _ in range(2):
+        items.execute("UPDATE items SET id = id + 5000000000, day = 1 WHERE id % 7 = 0")
+        items.assert_same_result(query)
+        assert set(connection.execute("TABLE totals")) == set(connection.execute(query))
+        connection.execute("SELECT mpp.advance_view('totals')")
 
 
 @pytest.mark.parametrize("column", ["id", "day", "small"])

@@ -10,6 +10,7 @@
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
+#include "access/tableam.h"
 #include "access/xact.h"
 #include "catalog/partition.h"
 #include "catalog/pg_constraint.h"
@@ -17,13 +18,14 @@ extern "C" {
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/partcache.h"
+#include "utils/snapmgr.h"
 #include "utils/syscache.h"
 }
 
 namespace mpp {
 namespace {
 
-ValidationScope current_scope = ValidationScope::kNone;
+ValidationScope current_scope;
 
 struct NewConstraints {
   List* not_null_columns = NIL;
@@ -72,7 +74,7 @@ std::optional<Expression> bind_new_violations(Relation relation, const TableDesc
                                               const QueryPlan& plan,
                                               const std::vector<ColumnId>& columns) {
   NewConstraints constraints = call_postgres([&] { return list_new_constraints(relation); });
-  if (current_scope == ValidationScope::kConstraintsAndBounds) {
+  if (current_scope.includes_partition_bounds) {
     if (call_postgres([&] { return is_below_default_partition(relation); })) return std::nullopt;
     call_postgres([&] {
       if (List* bounds = RelationGetPartitionQual(relation))
@@ -120,14 +122,25 @@ ValidationScope exchange_validation_scope(ValidationScope scope) {
   return std::exchange(current_scope, scope);
 }
 
+// Queries, functions and triggers run in memory contexts of their own, so only ALTER TABLE itself
+// begins a scan in the statement's. It has three such scans:
+// - A rewrite fetches into a slot with a copy of the table's old descriptor.
+// - The validation of a foreign key fetches in a child of the statement's context.
+// - The validation of other constraints fetches in a grandchild: an EState's per-tuple context.
+bool is_validation_scan(const TableScanDescData& scan, MemoryContext scan_context,
+                        TupleDesc slot_descriptor) {
+  const MemoryContextData* executor_context = CurrentMemoryContext->parent;
+  return scan_context == current_scope.statement_context && executor_context != nullptr &&
+         executor_context->parent == scan_context && (scan.rs_flags & SO_TYPE_SEQSCAN) != 0 &&
+         IsMVCCSnapshot(scan.rs_snapshot) && scan.rs_snapshot->active_count == 0 &&
+         slot_descriptor == RelationGetDescr(scan.rs_rd);
+}
+
 std::optional<std::unique_ptr<DistributedQuery>> start_violation_scan(
     Relation relation, Snapshot snapshot, const std::vector<ColumnSchema>& columns) {
   // A new expression of a virtual column is validated without a change to pg_constraint.
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
-  if (current_scope == ValidationScope::kNone ||
-      (constraints != nullptr && constraints->has_generated_virtual)) {
-    return std::nullopt;
-  }
+  if (constraints != nullptr && constraints->has_generated_virtual) return std::nullopt;
   const std::shared_ptr<const TableDescriptor> table = describe_visible_table(relation, snapshot);
   QueryPlan plan;
   ScanOperator scan{.storage_id = table->schema.storage_id,
@@ -137,6 +150,9 @@ std::optional<std::unique_ptr<DistributedQuery>> start_violation_scan(
     scan.columns.push_back({column_ids.emplace_back(plan.add_column(column.type)), column});
   const std::optional<Expression> filter = bind_new_violations(relation, *table, plan, column_ids);
   if (!filter) return std::nullopt;
+  call_postgres([&] {
+    elog(DEBUG1, "verifying table \"%s\" on the data nodes", RelationGetRelationName(relation));
+  });
   const auto start_scan = [&](const std::vector<ColumnId>& output_columns) {
     return start_filtered_scan(plan, scan, *filter, output_columns,
                                std::max<double>(relation->rd_rel->reltuples, 1), snapshot);

@@ -7,13 +7,26 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/distributed_query.h"
 
+extern "C" {
+#include "access/relscan.h"
+}
+
 namespace mpp {
 
 // What the innermost running utility statement may validate.
-enum class ValidationScope : uint8_t { kNone, kConstraints, kConstraintsAndBounds };
+struct ValidationScope {
+  // The memory context in which ALTER TABLE started, or null for another statement.
+  MemoryContext statement_context = nullptr;
+  bool includes_partition_bounds = false;
+};
 
 // Returns the previous scope. Does not throw.
 ValidationScope exchange_validation_scope(ValidationScope scope);
+
+// Returns whether `scan`, which began in `scan_context`, is that scan. Precondition: its owner is
+// fetching the first row, into a slot with `slot_descriptor`.
+bool is_validation_scan(const TableScanDescData& scan, MemoryContext scan_context,
+                        TupleDesc slot_descriptor);
 
 // Returns a query for `columns` of the violating rows, or null if there are none. Returns nullopt
 // if PostgreSQL must check every row. `columns` must start with those of the table's schema.

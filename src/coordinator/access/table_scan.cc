@@ -189,22 +189,12 @@ class TableScan {
                call_postgres([] { return RegisterSnapshot(GetLatestSnapshot()); });
   }
 
-  // ATRewriteTable() is the only caller that begins a scan outside an executor, with a snapshot
-  // that is not active, and fetches its rows in a per-tuple memory context.
-  [[nodiscard]] bool is_alter_table_scan() const {
-    return (handle_.base.rs_flags & SO_TYPE_SEQSCAN) != 0 && IsMVCCSnapshot(snapshot_) &&
-           snapshot_->active_count == 0 &&
-           std::string_view(handle_.context->parent->name) != "ExecutorState" &&
-           std::string_view(CurrentMemoryContext->name) == "ExprContext";
-  }
-
   // During ALTER COLUMN TYPE only the slot has the types of the stored rows.
   void start_query(TupleDesc tuple_descriptor) {
     std::vector<ColumnSchema> columns = describe_columns(tuple_descriptor);
     converter_.emplace(columns);
     columns.push_back({.column_number = is_change_scan() ? kChangeSignColumn : kRowLocatorColumn});
-    // The slot of a rewrite, which needs all rows, has a copy of the table's old descriptor.
-    if (tuple_descriptor->tdrefcount >= 0 && is_alter_table_scan()) {
+    if (is_validation_scan(handle_.base, handle_.context->parent, tuple_descriptor)) {
       if (auto violations = start_violation_scan(relation_, snapshot_, columns)) {
         query_ = std::move(*violations);
         return;

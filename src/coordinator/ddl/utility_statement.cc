@@ -221,11 +221,11 @@ PlacementOptions prepare_statement(Node* statement) {
 }
 
 ValidationScope choose_validation_scope(Node* statement) {
-  if (!IsA(statement, AlterTableStmt)) return ValidationScope::kNone;
-  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
-    if (command->subtype == AT_AttachPartition) return ValidationScope::kConstraintsAndBounds;
-  }
-  return ValidationScope::kConstraints;
+  if (!IsA(statement, AlterTableStmt)) return {};
+  ValidationScope scope{.statement_context = CurrentMemoryContext};
+  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds)
+    scope.includes_partition_bounds |= command->subtype == AT_AttachPartition;
+  return scope;
 }
 
 // This frame holds no object with a destructor, since PostgreSQL's errors pass through it.
