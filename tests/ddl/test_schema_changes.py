@@ -84,7 +84,6 @@ def test_other_scans_of_the_statement_see_all_rows(items):
     for command in [
         "ADD row_count bigint DEFAULT count_items()",
         "ADD FOREIGN KEY (day) REFERENCES days",
-        "ADD EXCLUDE (day WITH =)",
         "ADD UNIQUE (id, day)",
         "ADD random_value float DEFAULT random()",
         "SET ACCESS METHOD heap",

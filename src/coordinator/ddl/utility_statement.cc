@@ -224,7 +224,7 @@ ValidationScope choose_validation_scope(Node* statement) {
   if (!IsA(statement, AlterTableStmt)) return {};
   ValidationScope scope{.statement_context = CurrentMemoryContext};
   foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds)
-    scope.includes_partition_bounds |= command->subtype == AT_AttachPartition;
+      scope.includes_partition_bounds |= command->subtype == AT_AttachPartition;
   return scope;
 }
 
