@@ -9,7 +9,7 @@ from harness.accounts import run_in_background
 ROW_COUNT = 1000
 REWRITES = [
     "ALTER TABLE t SET (mpp.distributed_by = 'value')",
-    "ALTER TABLE t ALTER value TYPE bigint",
+    "ALTER TABLE t ALTER value TYPE numeric",
     "ALTER TABLE t ADD PRIMARY KEY (id)",
     "VACUUM FULL t",
 ]
@@ -32,7 +32,7 @@ def test_rewrite_that_waits_for_a_load_and_a_rewrite_keeps_all_rows(
 ):
     loader, rewriter = connect(), connect()
     loader.execute("CREATE TABLE t (id int, value int) WITH (mpp.distributed_by = 'id')")
-    loader.execute(f"BEGIN; {LOAD}; ALTER TABLE t SET (mpp.order_by = 'value')")
+    loader.execute(f"BEGIN; {LOAD}; ALTER TABLE t RESET (mpp.distributed_by)")
     rewriter.execute(f"SET default_transaction_isolation = '{isolation_level}'")
     future = start_blocked_statement(cluster, rewriter, rewrite)
     loader.execute("COMMIT")

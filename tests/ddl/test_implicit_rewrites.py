@@ -11,7 +11,7 @@ from harness import wait_until
 REWRITES = [
     "CREATE UNIQUE INDEX ON rates (id)",
     "ALTER TABLE rates ADD PRIMARY KEY (id)",
-    "ALTER TABLE rates SET (mpp.order_by = 'amount')",
+    "ALTER TABLE rates SET (mpp.distributed_by = 'amount')",
     "SECURITY LABEL FOR mpp ON TABLE rates IS 'replicated'",
     "ALTER TABLE rates SET (mpp.replicated); ALTER TABLE rates ADD UNIQUE (id), ADD note text",
 ]

@@ -156,6 +156,7 @@ def test_snapshots_read_a_widened_column(items, connection):
     connection.execute("DELETE FROM items WHERE id % 5 = 0")
     connection.execute("ALTER TABLE items ALTER id TYPE bigint, ALTER small TYPE bigint")
     connection.execute("UPDATE items SET small = small - 5000000000 WHERE id % 7 = 0")
+    connection.execute("ALTER TABLE items SET (mpp.order_by = 'small')")
     connection.execute("VACUUM items")
     new_rows = set(connection.execute(rows_query))
     changes = "SELECT (data).id, (data).small FROM mpp.get_changes(NULL::items, 'narrow')"

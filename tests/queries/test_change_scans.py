@@ -246,8 +246,8 @@ def test_deleted_rows_may_violate_current_constraints(session):
     [
         "TRUNCATE items",
         "VACUUM FULL items",
-        "ALTER TABLE items ALTER amount TYPE bigint",
-        "ALTER TABLE items SET (mpp.order_by = 'amount')",
+        "ALTER TABLE items ALTER amount TYPE numeric",
+        "ALTER TABLE items SET (mpp.replicated)",
         "ALTER TABLE items SET ACCESS METHOD heap; ALTER TABLE items SET ACCESS METHOD mpp",
         "DROP TABLE items; CREATE TABLE items (id int, amount int)",
     ],

@@ -490,6 +490,7 @@ def test_only_portable_functions_run_on_the_nodes(tables):
         "note ~ 'a'",
         "to_char(day, 'YY') = '25'",
         "day > now()",
+        "note::date > day",
         "tags[1] = 1",
         "triple(id) = 3",
     ]:
@@ -497,7 +498,6 @@ def test_only_portable_functions_run_on_the_nodes(tables):
     for condition in [
         "to_jsonb(state) = '1'",
         "count_orders(id) = 3",
-        "note::date > day",
         "to_tsvector('english', note) @@ 'sea'",
         "id::regclass::text = ''",
         "current_setting(note, true) = ''",

@@ -231,7 +231,7 @@ def test_row_that_moved_to_another_node_is_a_serialization_failure(connect):
     "change",
     [
         "TRUNCATE t CASCADE",
-        "ALTER TABLE t ALTER value TYPE bigint",
+        "ALTER TABLE t ALTER value TYPE numeric",
         "ALTER TABLE t SET (mpp.replicated)",
         "CREATE TABLE u AS TABLE t; DROP TABLE t CASCADE; ALTER TABLE u RENAME TO t",
     ],
