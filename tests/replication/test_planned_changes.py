@@ -77,6 +77,19 @@ def test_stop_waits_for_a_read_that_cannot_be_repeated(start_cluster):
     assert node.get_pid() is None
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.ConnectionFailure,
+    reason="the stop waits only until its timeout, and the cursor cannot restart on other nodes",
+)
+def test_stop_fails_no_cursor_that_outlasts_its_timeout(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    cluster.execute(CREATE_PARCELS)
+    reader = open_cursor(cluster, "SELECT *, gen_random_uuid() FROM parcels", 1000)
+    cluster.stop(cluster.data_nodes[1])
+    assert reader.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 1000
+
+
 def test_stop_refuses_to_take_the_last_replica(start_cluster):
     cluster = start_cluster(3, has_mirrors=True)
     cluster.execute(CREATE_PARCELS)
