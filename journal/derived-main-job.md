@@ -44,7 +44,18 @@ machine; one series of six queries each:
 - `full_star` has no view: its keys would leave 1.2 rows per group even at 1.3 billion rows.
 - A read of one customer asks all nodes for its difference.
 
+## A second profile
+
+With 40 million rows, four one-thread nodes, one client and no writes, on a shared but quieter machine. Each figure is one
+series of six queries, in CPU milliseconds of the nodes.
+
+- **The fixed cost of 15 ms did not reproduce.** Five reports on small views took 3.2 to 3.7, and 1.5 to 2.2 in the session.
+- The mix took 24.8 on base tables and 10.9 with views. Of the latter, 8.0 are the five aggregations without a usable view:
+  `full_star` 2.8, `claim_exposure` 1.7, `top_customers` 1.6, `claims_by_carrier` 1.1 and `active_customers` 0.8.
+- A monthly ledger of 1.7 MB, with the daily one for the partial month, reduced `trial_balance` from 30.3 to 7.5. It was added.
+- A view by month and customer, of 25 MB, reduced `claim_exposure` from 56.5 to 49.4, which is within the noise. It was left out.
+
 ## Not tried yet
 
-Omitting the change terms of tables that no commit has written since the base; views by month and customer;
+Omitting the change terms of tables that no commit has written since the base;
 copies for the change terms of joined fact tables; and several machines, where copies save network work.

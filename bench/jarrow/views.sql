@@ -59,3 +59,10 @@ SELECT s.ship_date, s.customer_id, sum(m.claimed_amount) AS claimed_amount
 FROM claims m
 JOIN shipments s USING (shipment_id)
 GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW ledger_months WITH (mpp.incremental, mpp.order_by = 'month') AS
+SELECT date_trunc('month', ship_date::timestamp)::date AS month, cost_center_id, currency_id,
+       count(*) AS shipment_count, sum(freight_charge) AS freight, sum(fuel_surcharge) AS fuel,
+       sum(carrier_cost) AS cost
+FROM shipments
+GROUP BY 1, 2, 3;
