@@ -21,6 +21,20 @@ std::string_view get_bytes(const T& value) {
   }
 }
 
+// Every scaled number is less than NaN, as 0 is less than 1. Comparing with the constant itself
+// would convert each row to text.
+void simplify_nan_comparison(Vector& numbers, Vector& constant) {
+  if (numbers.physical_type == PhysicalType::kString || numbers.layout != Layout::kFlat ||
+      constant.physical_type != PhysicalType::kString || constant.layout != Layout::kConstant ||
+      constant.nulls || constant.get_values<std::string_view>()[0] != "NaN") {
+    return;
+  }
+  const Mask nulls = numbers.nulls;
+  numbers = generate_vector<int64_t>(TypeId::kNumeric, numbers.row_count, [](size_t) { return 0; });
+  numbers.nulls = nulls;
+  constant = make_constant_vector(TypeId::kNumeric, "1", numbers.row_count);
+}
+
 class InListNode final : public ExpressionNode {
  public:
   InListNode(const Expression& expression, const CompilationScope& scope)
@@ -122,7 +136,11 @@ Vector compare_vectors(Comparison comparison, Vector left, Vector right) {
                             comparison == Comparison::kLessEqual ||
                             comparison == Comparison::kGreaterEqual;
   std::array operands{decode_dictionary(std::move(left)), decode_dictionary(std::move(right))};
-  if (operands[0].type_id == TypeId::kNumeric) unify_numerics(operands[0], operands[1]);
+  if (operands[0].type_id == TypeId::kNumeric) {
+    simplify_nan_comparison(operands[0], operands[1]);
+    simplify_nan_comparison(operands[1], operands[0]);
+    unify_numerics(operands[0], operands[1]);
+  }
 
   Vector result = visit_order(operands[0], [&]<typename Order>() {
     using T = Order::Operand;
