@@ -6,6 +6,57 @@
 namespace mpp {
 namespace {
 
+// Below this many rows per node, a repartition of all rows costs less than two further exchanges.
+constexpr double kMinAlignedRowsPerNode = 2000;
+constexpr double kMaxMovedRowFraction = 0.05;
+constexpr double kMaxRelayedRowCount = 100'000;
+
+// Returns the columns of the append by which child `index` is distributed, or none.
+std::vector<size_t> find_key_positions(const AppendOperator& append, size_t index,
+                                       const Distribution& distribution) {
+  const std::vector<ColumnId>& columns = append.child_columns[index];
+  std::vector<size_t> positions;
+  for (const ColumnList& equal_columns : distribution.hash_keys) {
+    const auto column = std::ranges::find_first_of(columns, equal_columns);
+    if (column == columns.end()) return {};
+    positions.push_back(column - columns.begin());
+  }
+  return positions;
+}
+
+// Gives a few rows, such as a view's changes, the hash distribution of the largest child, so that
+// the operators above need not repartition all rows. One node relays them: that takes two streams
+// per node instead of one per pair of nodes.
+void align_small_children(const AppendOperator& append, std::vector<Subplan>& children,
+                          const CostModel& costs, const ExchangeBuilder& exchanges) {
+  const auto largest = std::ranges::max_element(children, {}, &Subplan::get_row_count);
+  const std::vector<size_t> positions =
+      find_key_positions(append, largest - children.begin(), largest->distribution);
+  if (positions.empty() ||
+      largest->get_row_count() < kMinAlignedRowsPerNode * costs.get_node_count()) {
+    return;
+  }
+  std::vector<size_t> moved_indexes;
+  double moved_row_count = 0;
+  for (size_t index = 0; index < children.size(); ++index) {
+    if (find_key_positions(append, index, children[index].distribution) == positions) continue;
+    moved_indexes.push_back(index);
+    moved_row_count += children[index].get_row_count();
+  }
+  if (moved_row_count > kMaxMovedRowFraction * largest->get_row_count()) return;
+  for (const size_t index : moved_indexes) {
+    Subplan& child = children[index];
+    if (child.distribution.is_partitioned() && child.get_row_count() <= kMaxRelayedRowCount &&
+        !costs.get_options().avoids_gathers) {
+      exchanges.broadcast_rows(child, make_single_distribution(kAnyNode));
+      propose_row_limit(child.node);
+    }
+    std::vector<ColumnId> keys;
+    for (const size_t position : positions) keys.push_back(append.child_columns[index][position]);
+    exchanges.repartition_rows(child, keys);
+  }
+}
+
 // Returns the hash distribution that all children have in the same output columns, if any.
 Distribution get_common_distribution(const AppendOperator& append,
                                      const std::vector<Subplan>& children) {
@@ -69,6 +120,7 @@ Subplan distribute_append(PlanNode node, std::vector<Subplan> children,
                           const ExchangeBuilder& exchanges) {
   const auto& append = std::get<AppendOperator>(node.operation);
   describe_columns(append, estimator);
+  align_small_children(append, children, costs, exchanges);
   Distribution distribution = choose_distribution(append, children, estimator, costs);
   double row_count = 0;
   for (size_t index = 0; index < children.size(); ++index) {
