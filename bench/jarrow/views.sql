@@ -66,3 +66,32 @@ SELECT date_trunc('month', ship_date::timestamp)::date AS month, cost_center_id,
        sum(carrier_cost) AS cost
 FROM shipments
 GROUP BY 1, 2, 3;
+
+-- Rates and transport modes change, and each change would affect many rows. Their tables are
+-- therefore not part of the following views, which group by the foreign keys instead.
+CREATE MATERIALIZED VIEW customer_months
+WITH (mpp.incremental, mpp.distributed_by = 'customer_id', mpp.order_by = 'month, customer_id') AS
+SELECT date_trunc('month', ship_date::timestamp)::date AS month, customer_id, currency_id,
+       sum(freight_charge) AS freight
+FROM shipments
+GROUP BY 1, 2, 3;
+
+CREATE MATERIALIZED VIEW margin_quarters
+WITH (mpp.incremental,
+      mpp.order_by = 'year, origin_region, tier, quarter, segment, division, fuel_type, industry') AS
+SELECT c.year, f.region AS origin_region, v.tier, c.quarter, u.segment, o.division, h.fuel_type,
+       u.industry, d.region AS destination_region, s.carrier_id, s.currency_id,
+       sum(s.freight_charge - s.carrier_cost) AS margin
+FROM shipments s
+JOIN calendar c ON c.calendar_date = s.ship_date
+JOIN customers u USING (customer_id)
+JOIN products p USING (product_id)
+JOIN facilities f USING (facility_id)
+JOIN destinations d USING (destination_id)
+JOIN services v USING (service_id)
+JOIN vehicles h USING (vehicle_id)
+JOIN drivers i USING (driver_id)
+JOIN cost_centers o USING (cost_center_id)
+JOIN statuses t USING (status_id)
+WHERE NOT p.is_hazardous AND i.employment_type <> 'agency' AND t.is_billable
+GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11;
