@@ -15,6 +15,7 @@
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/start_positions.h"
+#include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/derived/worker/launcher.h"
 #include "postgres/resource_manager.h"
@@ -40,6 +41,7 @@ void initialize_cluster() {
   initialize_read_routing();
   initialize_snapshot_registry();
   initialize_retained_snapshots();
+  initialize_write_horizons();
   initialize_derived_maintenance();
   initialize_transaction_waits();
   track_server_starts();

@@ -4,6 +4,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/node_assignment.h"
@@ -22,8 +23,17 @@ namespace {
 
 // The operators that write are in a chain of single children below the root.
 void set_transaction(PlanNode& node, const TransactionContext& transaction) {
-  if (auto* write = std::get_if<WriteOperator>(&node.operation)) write->transaction = transaction;
-  if (auto* claim = std::get_if<ClaimOperator>(&node.operation)) claim->transaction = transaction;
+  if (auto* write = std::get_if<WriteOperator>(&node.operation)) {
+    write->transaction = transaction;
+    record_storage_write(
+        write->partition_column ? kAnyPartitionStorageId : write->schema.storage_id,
+        transaction.gxid);
+  }
+  // The WriteOperator of a DELETE has no schema.
+  if (auto* claim = std::get_if<ClaimOperator>(&node.operation)) {
+    claim->transaction = transaction;
+    record_storage_write(claim->storage_id, transaction.gxid);
+  }
   if (node.children.size() == 1) set_transaction(node.children[0], transaction);
 }
 

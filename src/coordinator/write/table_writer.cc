@@ -7,6 +7,7 @@
 #include "common/batch_codec.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
@@ -150,6 +151,7 @@ void TableWriter::send_request(PendingWrite& write) const {
   std::visit(
       [&](auto& request) {
         request.transaction = make_write_context(command_id_, subtransaction_id_);
+        record_storage_write(table_->schema.storage_id, request.transaction.gxid);
         write.reply.emplace(write.node_index, request);
       },
       write.request);
@@ -158,6 +160,7 @@ void TableWriter::send_request(PendingWrite& write) const {
 void TableWriter::send_shared_request(std::span<PendingWrite* const> writes) const {
   if (writes.size() == 1) return send_request(*writes.front());
   WriteShards request{make_write_context(command_id_, subtransaction_id_), table_->schema};
+  record_storage_write(table_->schema.storage_id, request.transaction.gxid);
   for (PendingWrite* write : writes) {
     const auto& shard = std::get<WriteRows>(write->request);
     write->shared_index = request.shards.size();

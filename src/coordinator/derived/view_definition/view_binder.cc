@@ -1,8 +1,10 @@
 #include <numeric>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -28,6 +30,18 @@ SignedRows scan_table(QueryPlan& plan, std::vector<BoundTable>& tables, BoundTab
   }
   tables.push_back(std::move(table));
   return {{std::move(scan)}, std::move(columns)};
+}
+
+bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
+  const auto recorded = std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid);
+  if (inspect_source(source_oid).source.members != recorded->members) return true;
+  return std::ranges::any_of(recorded->members, [&](const SourceMember& member) {
+    // The session's own rows may still be buffered.
+    return get_transaction_writes().written_table_oids.contains(member.table_oid) ||
+           may_be_written_since(member.storage_id, view.base) ||
+           (may_be_written_since(kAnyPartitionStorageId, view.base) &&
+            call_postgres([&] { return get_rel_relispartition(member.table_oid); }));
+  });
 }
 
 }  // namespace
@@ -81,7 +95,8 @@ SignedRows ViewBinder::bind_target_rows() {
 }
 
 // Netting costs an aggregation, which is worthwhile if a changed row may join many others.
-std::vector<SignedRows> ViewBinder::bind_change_terms(std::span<const Oid> unchanged_oids) {
+std::vector<ChangeHandling> ViewBinder::choose_handlings(
+    std::span<const Oid> unchanged_oids) const {
   const auto get_row_count = [](const ViewSource& source) {
     return OpenRelation(source.relation_id)->rd_rel->reltuples;
   };
@@ -93,12 +108,16 @@ std::vector<SignedRows> ViewBinder::bind_change_terms(std::span<const Oid> uncha
                         : &source == &*largest_source ? ChangeHandling::kJoined
                                                       : ChangeHandling::kNetted);
   }
+  return handlings;
+}
+
+std::vector<SignedRows> ViewBinder::bind_change_terms(std::span<const ChangeHandling> handlings) {
   return make_change_terms(plan_, *definition_, handlings,
                            std::bind_front(&ViewBinder::scan_source, this));
 }
 
 SignedRows ViewBinder::bind_changes(std::span<const Oid> unchanged_oids) {
-  return append_signed_rows(plan_, bind_change_terms(unchanged_oids));
+  return append_signed_rows(plan_, bind_change_terms(choose_handlings(unchanged_oids)));
 }
 
 SignedRows ViewBinder::bind_stored_rows() {
@@ -109,7 +128,13 @@ SignedRows ViewBinder::bind_stored_rows() {
 }
 
 SignedRows ViewBinder::bind_current_rows(std::span<const Oid> unchanged_oids) {
-  std::vector<SignedRows> terms = bind_change_terms(unchanged_oids);
+  std::vector<ChangeHandling> handlings = choose_handlings(unchanged_oids);
+  for (size_t index = 0; index < handlings.size(); ++index) {
+    if (!may_source_have_changed(view_, definition_->sources[index].relation_id))
+      handlings[index] = ChangeHandling::kOmitted;
+  }
+  std::vector<SignedRows> terms = bind_change_terms(handlings);
+  if (terms.empty()) return bind_stored_rows();
   terms.insert(terms.begin(), bind_stored_rows());
   return append_signed_rows(plan_, std::move(terms));
 }

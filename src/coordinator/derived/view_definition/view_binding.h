@@ -30,11 +30,14 @@ class ViewBinder {
   SignedRows bind_changes(std::span<const Oid> unchanged_oids = {});
   // A plain scan of the storage table.
   SignedRows bind_stored_rows();
-  // For a reader: an append of the stored rows and the change terms.
+  // For a reader: an append of the stored rows and the change terms of the sources that may have
+  // been written since the base.
   SignedRows bind_current_rows(std::span<const Oid> unchanged_oids = {});
 
  private:
-  std::vector<SignedRows> bind_change_terms(std::span<const Oid> unchanged_oids);
+  [[nodiscard]] std::vector<ChangeHandling> choose_handlings(
+      std::span<const Oid> unchanged_oids) const;
+  std::vector<SignedRows> bind_change_terms(std::span<const ChangeHandling> handlings);
   SignedRows scan_source(const ViewSource& source, SourceVersions versions);
 
   QueryPlan& plan_;

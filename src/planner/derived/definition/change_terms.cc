@@ -135,6 +135,9 @@ std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition&
   const auto is_refused = [&](size_t index) {
     return handlings[index] == ChangeHandling::kRefused;
   };
+  const auto is_unchanged = [&](size_t index) {
+    return is_refused(index) || handlings[index] == ChangeHandling::kOmitted;
+  };
   const auto scan_changes = [&](size_t index) {
     SignedRows changes = scan_source(view.sources[index], kChanges);
     return handlings[index] == ChangeHandling::kJoined ? changes
@@ -142,18 +145,18 @@ std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition&
   };
   std::vector<SignedRows> terms;
   for (size_t changed_index = 0; changed_index < view.sources.size(); ++changed_index) {
-    if (is_refused(changed_index)) continue;
+    if (is_unchanged(changed_index)) continue;
     std::vector<SignedRows> inputs;
     for (size_t index = 0; index < view.sources.size(); ++index) {
       inputs.push_back(
           index == changed_index
               ? scan_changes(index)
               : scan_source(view.sources[index],
-                            index < changed_index || is_refused(index) ? kTarget : kBase));
+                            index < changed_index || is_unchanged(index) ? kTarget : kBase));
     }
     terms.push_back(join_sources(plan, view, std::move(inputs), changed_index));
   }
-  if (terms.size() == view.sources.size()) return terms;
+  if (std::ranges::count(handlings, ChangeHandling::kRefused) == 0) return terms;
   if (terms.empty()) {
     ValuesOperator values;
     for (const StoredColumn& column : view.columns)

@@ -37,10 +37,12 @@ enum class ChangeHandling : uint8_t {
   kJoined,
   kNetted,   // Joined after the changes that cancel in the view's columns have been removed.
   kRefused,  // A change that does not cancel raises kViewSourceChanged.
+  kOmitted,  // The caller has proved that there is no change.
 };
 
 // Returns terms whose ungrouped rows add up to the view in the target minus the view in the base.
-// `handlings` has one entry per source. A term can raise kStoredExtremeDeleted.
+// `handlings` has one entry per source. The result is empty if all are kOmitted. A term can raise
+// kStoredExtremeDeleted.
 std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition& view,
                                           std::span<const ChangeHandling> handlings,
                                           SourceScanner scan_source);

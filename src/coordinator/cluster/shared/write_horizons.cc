@@ -1,0 +1,50 @@
+#include "coordinator/cluster/shared/write_horizons.h"
+
+#include <new>
+
+#include "coordinator/cluster/shared/shared_state.h"
+#include "postgres/server.h"
+
+extern "C" {
+#include "access/transam.h"
+}
+
+namespace mpp {
+namespace {
+
+// A prime, so that all bits of a storage id select the entry.
+constexpr size_t kHorizonCount = 16381;
+
+struct WriteHorizons {
+  // The next gxid at the first use since the server started. It covers all earlier writers.
+  std::atomic<Gxid> initial_horizon = kInvalidGxid;
+  std::array<std::atomic<Gxid>, kHorizonCount> entries{};
+};
+
+WriteHorizons* horizons;
+
+void set_initial_horizon_once() {
+  if (horizons->initial_horizon != kInvalidGxid) return;
+  raise_atomic<Gxid>(horizons->initial_horizon, ReadNextFullTransactionId().value);
+}
+
+}  // namespace
+
+void record_storage_write(StorageId storage_id, Gxid gxid) {
+  set_initial_horizon_once();
+  raise_atomic<Gxid>(horizons->entries[storage_id % kHorizonCount], gxid + 1);
+}
+
+bool may_be_written_since(StorageId storage_id, const DistributedSnapshot& base) {
+  set_initial_horizon_once();
+  return std::max<Gxid>(horizons->initial_horizon, horizons->entries[storage_id % kHorizonCount]) >
+         base.get_xmin();
+}
+
+void initialize_write_horizons() {
+  add_shared_memory(
+      "mpp write horizons", [] { return sizeof(WriteHorizons); },
+      [](void* memory) { horizons = new (memory) WriteHorizons; });
+}
+
+}  // namespace mpp

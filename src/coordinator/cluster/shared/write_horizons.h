@@ -1,0 +1,26 @@
+#pragma once
+
+// The write horizon of a storage is a gxid above those of all transactions that have inserted or
+// deleted its rows. It may be too high: storages share entries, aborted writes count, and after a
+// start or a promotion every earlier transaction counts as a writer of all storages.
+// Precondition of all functions but the last: recovery has ended.
+
+#include "storage/schema.h"
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// Stands for all partitions in a write whose rows the data nodes route.
+inline constexpr StorageId kAnyPartitionStorageId = 0;
+
+// Must precede each request that writes rows of the storage.
+void record_storage_write(StorageId storage_id, Gxid gxid);
+
+// If this returns false, every snapshot that the caller already has and that is at or after `base`
+// sees the same rows in the storage as `base`, apart from the session's buffered writes.
+bool may_be_written_since(StorageId storage_id, const DistributedSnapshot& base);
+
+// Called from _PG_init.
+void initialize_write_horizons();
+
+}  // namespace mpp
