@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.explain import explain, iterate_nodes
+from harness.explain import explain, find_nodes, iterate_nodes
 
 SCHEMA = """
 CREATE TABLE stores (id integer PRIMARY KEY, name text, region text, rate numeric(6, 3),
@@ -312,3 +312,20 @@ def test_the_cheapest_view_is_chosen(oracle):
         assert "by_id (another plan" in str(
             get_property(oracle.mpp, query, "Rejected Derived Tables")
         )
+
+
+def test_few_other_rows_adopt_the_distribution_of_a_large_view(sales):
+    definition = "SELECT store_id, day, sum(price) FROM sales GROUP BY 1, 2"
+    create_view(sales, "by_store", definition, ", mpp.distributed_by = 'store_id'")
+    ((storage_name,),) = sales.mpp.execute("SELECT 'storage_' || 'by_store'::regclass::oid")
+    sales.mpp.execute(
+        "UPDATE pg_class SET reltuples = 1e8 WHERE relname = %s",
+        [storage_name],
+    )
+    query = "SELECT store_id, sum(price) FROM sales GROUP BY 1"
+    check_queries(sales, [query])
+    with sales.mpp.transaction(force_rollback=True):
+        sales.mpp.execute("DELETE FROM sales WHERE id = 1")
+        plan = explain(sales.mpp, query)
+    assert find_nodes(plan, "Change Scan")
+    assert not find_nodes(plan, "Partial Aggregate")
