@@ -31,6 +31,8 @@ struct TableInfo {
   std::map<ColumnNumber, ColumnStatistics> column_statistics;
   // The order of the rows in each shard.
   std::vector<ColumnNumber> sort_columns;
+  // For a past snapshot: the table's unique keys, whose indexes still find rows. Only for costs.
+  std::vector<std::vector<ColumnNumber>> past_keys;
 
   // Turns the description of the table's current rows into that of `versions`.
   void apply_version_range(const VersionRange& versions);

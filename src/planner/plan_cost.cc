@@ -187,12 +187,11 @@ class PlanCost {
 }  // namespace
 
 ScanLayout describe_table_layout(const ScanOperator& scan, const TableInfo& table) {
-  ScanLayout layout{
-      table.row_count, table.distribution_columns, table.sort_columns, {}, table.unique_keys};
+  const auto& keys = table.unique_keys.empty() ? table.past_keys : table.unique_keys;
+  ScanLayout layout{table.row_count, table.distribution_columns, table.sort_columns, {}, keys};
   for (const auto& [column_id, schema] : scan.columns) {
     if (is_time(schema.type.id) ||
-        (is_integer(schema.type.id) &&
-         contains(table.unique_keys, std::vector{schema.column_number}))) {
+        (is_integer(schema.type.id) && contains(keys, std::vector{schema.column_number}))) {
       layout.correlated_columns.push_back(schema.column_number);
     }
   }

@@ -56,6 +56,23 @@ def test_many_changes_are_advanced_before_the_interval(cluster, session):
         wait_for_status(session, "pending_rows = 0")
 
 
+@pytest.mark.parametrize("change", ["UPDATE d SET tier = 2", "DELETE FROM t WHERE id = 1"])
+def test_query_that_restarts_causes_an_advance(cluster, session, change):
+    change_settings(cluster, "SET mpp.view_advance_interval = '1h'")
+    session.execute("""
+        CREATE TABLE d (k integer PRIMARY KEY, tier integer); INSERT INTO d VALUES (1, 1); ANALYZE;
+        CREATE MATERIALIZED VIEW m WITH (mpp.incremental) AS
+            SELECT tier, max(id) FROM t JOIN d USING (k) GROUP BY 1""")
+    session.execute(f"{change}; SET mpp.force_view_rewrite = on")
+
+    def is_advanced_after_query():
+        session.execute("TABLE m")
+        query = "SELECT pending_rows = 0 FROM mpp.incremental_views WHERE kind = 'view'"
+        return session.execute(query).fetchone()[0]
+
+    wait_until(is_advanced_after_query)
+
+
 def test_base_does_not_retain_versions_of_other_tables(session):
     session.execute("CREATE TABLE other AS TABLE t; DELETE FROM t WHERE id = 1")
     wait_for_status(session, "pending_rows = 0")

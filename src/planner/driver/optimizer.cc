@@ -81,8 +81,10 @@ void TableInfo::apply_version_range(const VersionRange& versions) {
   constexpr double kChangedFraction = 0.01;
   constexpr double kMinChangedRowCount = 1000;
   // A key may be newer than the rows, and an update changes two rows with the same key.
-  if (!versions.is_current()) unique_keys.clear();
+  if (versions.to_snapshot) past_keys = std::exchange(unique_keys, {});
   if (!versions.from_snapshot) return;
+  unique_keys.clear();
+  past_keys.clear();
   column_statistics.clear();
   row_count = std::max(row_count * kChangedFraction, kMinChangedRowCount);
 }

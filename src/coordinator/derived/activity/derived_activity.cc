@@ -67,6 +67,11 @@ void record_derived_table_use(Oid object_oid) {
   update_derived_activity(object_oid, [](DerivedActivity& activity) { ++activity.use_count; });
 }
 
+void request_advance(Oid object_oid) {
+  update_derived_activity(object_oid,
+                          [](DerivedActivity& activity) { activity.is_advance_requested = true; });
+}
+
 void remove_derived_activity(absl::FunctionRef<bool(Oid, Oid)> is_obsolete) {
   const auto guard = lock_table(LW_EXCLUSIVE);
   const auto removed = std::ranges::remove_if(

@@ -31,12 +31,15 @@ struct DerivedActivity {
   // Since the last advance or build. No worker starts a task before `retry_time`.
   int failure_count = 0;
   std::chrono::steady_clock::time_point retry_time;
+  // Since the last advance or build, a query has restarted because of the pending rows.
+  bool is_advance_requested = false;
 };
 
 DerivedActivity get_derived_activity(Oid object_oid);
 // `update` runs under a lock, and must not throw. It is skipped if all entries are in use.
 void update_derived_activity(Oid object_oid, absl::FunctionRef<void(DerivedActivity&)> update);
 void record_derived_table_use(Oid object_oid);
+void request_advance(Oid object_oid);
 
 // Visits the entries of all databases. `is_obsolete` runs under a lock, and must not throw.
 void remove_derived_activity(absl::FunctionRef<bool(Oid database_oid, Oid object_oid)> is_obsolete);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "coordinator/derived/catalog/derived_table.h"
@@ -20,6 +21,11 @@ struct ChangeCounts {
 // Runs a change scan with the active snapshot. Throws Error or PostgresError.
 ChangeCounts count_changes(const DerivedSource& source, const VersionRange& versions,
                            std::span<const ColumnNumber> nullable_columns = {});
+
+// Returns the number of changes of each member that has any, by its oid. Runs one query with the
+// active snapshot. Throws Error or PostgresError.
+std::map<Oid, uint64_t> count_member_changes(std::span<const DerivedSource> sources,
+                                             const VersionRange& versions);
 
 // Returns the number of changes in all sources of the usable `table` between its base and the
 // active snapshot. Throws Error or PostgresError.

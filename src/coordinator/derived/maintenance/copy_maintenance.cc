@@ -62,7 +62,10 @@ class CopyAdvance {
   PlanNode make_net_changes(BoundQuery& query, Comparison sign_comparison) const {
     std::vector<ColumnNumber> numbers = copy_.copy.source_columns;
     numbers.push_back(kChangeSignColumn);
-    PlanNode changes = make_source_scan(query, copy_.sources.front(), numbers, versions_);
+    const DerivedSource& source = copy_.sources.front();
+    PlanNode changes = make_source_scan(query, source, numbers, versions_);
+    for (BoundTable& table : std::span(query.tables).last(source.members.size()))
+      table.counted_row_count = counts_.get_total() / source.members.size();
     std::vector<ColumnId> columns = changes.output_columns;
     ColumnId sign = columns.back();
     columns.pop_back();

@@ -1,5 +1,6 @@
 #include "coordinator/derived/maintenance/maintenance_query.h"
 
+#include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
@@ -42,10 +43,14 @@ PlanNode make_table_scan(BoundQuery& query, Oid table_oid,
 
 QueryPlan optimize_query(BoundQuery query, bool is_result_stored) {
   // Nothing restarts a plan whose estimates were too low.
+  const bool has_counted_changes = std::ranges::any_of(
+      query.tables, [](const BoundTable& table) { return table.counted_row_count.has_value(); });
   optimize_bound_query(query, GetActiveSnapshot(),
                        {.avoids_gathers = is_result_stored,
-                        .avoids_broadcasts = true,
-                        .is_result_stored = is_result_stored});
+                        .avoids_broadcasts = !has_counted_changes,
+                        .is_result_stored = is_result_stored,
+                        .may_read_derived_tables = !query.copied_versions.is_current()});
+  for (const Oid copy_oid : query.derived_tables.used_ids) record_derived_table_use(copy_oid);
   return std::move(query.plan);
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 // Builds and runs the plans that maintain derived tables. They read with the active snapshot, check
-// no privilege, and are never rewritten to read a derived table. Functions throw Error or
-// PostgresError.
+// no privilege, and read a copy only for BoundQuery::copied_versions that are not the default.
+// Functions throw Error or PostgresError.
 
 #include <span>
 

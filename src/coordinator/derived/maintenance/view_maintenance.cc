@@ -2,8 +2,9 @@
 
 #include "common/fault_point.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/derived/maintenance/change_counts.h"
+#include "coordinator/derived/maintenance/key_range.h"
 #include "coordinator/derived/maintenance/maintenance_query.h"
+#include "coordinator/derived/maintenance/view_changes.h"
 #include "coordinator/derived/view_definition/view_binding.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/evaluation_error.h"
@@ -13,52 +14,22 @@
 namespace mpp {
 namespace {
 
-constexpr size_t kMaxListedKeyCount = 10'000;
 // A range is folded if at least one of this many rows is redundant.
 constexpr int64_t kRowsPerRedundantRow = 5;
-
-// The groups in which each key `key_indexes[i]` equals element `i` of any of `rows`. The default
-// contains all groups.
-struct KeyRange {
-  std::vector<size_t> key_indexes;
-  std::vector<std::vector<Value>> rows;
-
-  [[nodiscard]] bool is_empty() const { return !key_indexes.empty() && rows.empty(); }
-};
-
-// `query` emits the keys `key_indexes`. Returns a range that contains all its rows.
-KeyRange fetch_key_range(BoundQuery query, std::vector<size_t> key_indexes) {
-  const std::vector<ColumnId> columns = query.plan.root.output_columns;
-  query.plan.root = make_node(LimitOperator{kMaxListedKeyCount}, std::move(query.plan.root));
-  query.plan.root.output_columns = columns;
-  KeyRange range{std::move(key_indexes), fetch_query_rows(std::move(query))};
-  return range.rows.size() < kMaxListedKeyCount ? range : KeyRange();
-}
-
-SignedRows select_key_range(const QueryPlan& plan, SignedRows rows, const KeyRange& range) {
-  for (size_t index = 0; index < range.key_indexes.size(); ++index) {
-    const Expression key = make_column(plan, rows.columns[range.key_indexes[index]]);
-    Expression list = make_operation(ExpressionKind::kInList, kBoolType, {key});
-    for (const std::vector<Value>& row : range.rows) {
-      if (!is_null(row[index])) list.arguments.push_back(make_constant(row[index], key.type));
-    }
-    const size_t value_count = list.arguments.size() - 1;
-    if (value_count == 0) {
-      list = make_is_null(key);
-    } else if (value_count < range.rows.size()) {
-      list = make_operation(ExpressionKind::kOr, kBoolType, {std::move(list), make_is_null(key)});
-    }
-    rows.node = add_filter(std::move(rows.node), {std::move(list)});
-  }
-  return rows;
-}
 
 bool can_list_values(const ViewDefinition& definition, size_t column_index) {
   return column_index < definition.key_count &&
          definition.columns[column_index].type.id != TypeId::kOpaque;
 }
 
-using RowBinder = absl::FunctionRef<SignedRows(ViewBinder&)>;
+using RowBinder = absl::FunctionRef<SignedRows(BoundQuery&, ViewBinder&)>;
+
+SignedRows bind_target_rows(BoundQuery& /*query*/, ViewBinder& binder) {
+  return binder.bind_target_rows();
+}
+SignedRows bind_stored_rows(BoundQuery& /*query*/, ViewBinder& binder) {
+  return binder.bind_stored_rows();
+}
 
 class ViewWriter {
  public:
@@ -68,8 +39,8 @@ class ViewWriter {
   uint64_t insert_groups(RowBinder bind_rows, const KeyRange& range = {}) {
     BoundQuery query;
     ViewBinder binder(query.plan, query.tables, view_, target_);
-    SignedRows groups = merge_signed_rows(query.plan, *definition_,
-                                          select_key_range(query.plan, bind_rows(binder), range));
+    SignedRows groups = merge_signed_rows(
+        query.plan, *definition_, select_key_range(query.plan, bind_rows(query, binder), range));
     query.plan.root = std::move(groups.node);
     query.plan.root.output_columns = std::move(groups.columns);
     return insert_stored_rows(std::move(query), view_.storage_oid);
@@ -91,7 +62,7 @@ class ViewWriter {
   [[nodiscard]] KeyRange find_changed_range(RowBinder bind_changes) const {
     BoundQuery query;
     ViewBinder binder(query.plan, query.tables, view_, target_);
-    SignedRows changes = bind_changes(binder);
+    SignedRows changes = bind_changes(query, binder);
     std::vector<size_t> key_indexes;
     std::vector<ColumnId> keys;
     for (size_t index = 0; index < definition_->key_count; ++index) {
@@ -138,14 +109,8 @@ class ViewWriter {
   const std::shared_ptr<const ViewDefinition> definition_;
 };
 
-uint64_t absorb_changes(const DerivedTable& view, const DistributedSnapshot& new_base) {
-  std::vector<Oid> unchanged_oids;
-  for (const DerivedSource& source : view.sources) {
-    if (count_changes(source, {view.base, new_base}).get_total() == 0)
-      unchanged_oids.push_back(source.table_oid);
-  }
-  if (unchanged_oids.size() == view.sources.size()) return 0;
-  const auto bind_changes = [&](ViewBinder& binder) { return binder.bind_changes(unchanged_oids); };
+uint64_t absorb_changes(const DerivedTable& view, const DistributedSnapshot& new_base,
+                        RowBinder bind_changes) {
   ViewWriter writer(view, new_base);
   try {
     uint64_t row_count = 0;
@@ -154,35 +119,44 @@ uint64_t absorb_changes(const DerivedTable& view, const DistributedSnapshot& new
   } catch (const Error& error) {
     if (error.get_info().sqlstate != sqlstate::kStoredExtremeDeleted) throw;
   }
-  return writer.replace_groups(std::mem_fn(&ViewBinder::bind_target_rows),
-                               writer.find_changed_range(bind_changes));
+  return writer.replace_groups(bind_target_rows, writer.find_changed_range(bind_changes));
 }
 
 }  // namespace
 
 void fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
-  ViewWriter(view, base).insert_groups(std::mem_fn(&ViewBinder::bind_target_rows));
+  ViewWriter(view, base).insert_groups(bind_target_rows);
 }
 
 uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base) {
+  ViewChanges changes(view, new_base);
+  if (changes.is_empty()) return 0;
+  const auto bind_changes = std::bind_front(&ViewChanges::bind_rows, &changes);
   if (get_view_definition(view.object_oid)->sources.size() == 1)
-    return absorb_changes(view, new_base);
-  try {
-    uint64_t row_count = 0;
-    run_in_subtransaction([&] { row_count = absorb_changes(view, new_base); });
-    return row_count;
-  } catch (const Error& error) {
-    if (!is_evaluation_error(error)) throw;
+    return absorb_changes(view, new_base, bind_changes);
+  while (true) {
+    try {
+      uint64_t row_count = 0;
+      run_in_subtransaction([&] { row_count = absorb_changes(view, new_base, bind_changes); });
+      return row_count;
+    } catch (const Error& error) {
+      const std::string& code = error.get_info().sqlstate;
+      const bool may_be_copy_error =
+          code == sqlstate::kCopyLimitExceeded || code == sqlstate::kSnapshotTooOld;
+      if (may_be_copy_error && changes.disable_copies()) continue;
+      if (!is_evaluation_error(error)) throw;
+      break;
+    }
   }
   // A change term joins rows of two snapshots, so its error may not occur at `new_base`.
-  return ViewWriter(view, new_base).replace_groups(std::mem_fn(&ViewBinder::bind_target_rows), {});
+  return ViewWriter(view, new_base).replace_groups(bind_target_rows, {});
 }
 
 void fold_view(const DerivedTable& view, FoldExtent extent) {
   ViewWriter writer(view, view.base);
-  writer.replace_groups(
-      std::mem_fn(&ViewBinder::bind_stored_rows),
-      extent == FoldExtent::kAllGroups ? KeyRange() : writer.find_fragmented_range());
+  writer.replace_groups(bind_stored_rows, extent == FoldExtent::kAllGroups
+                                              ? KeyRange()
+                                              : writer.find_fragmented_range());
 }
 
 }  // namespace mpp

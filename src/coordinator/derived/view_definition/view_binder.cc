@@ -67,11 +67,14 @@ SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions vers
                 view_.name);
   }
   std::vector<SignedRows> scans;
+  const auto reference_id = static_cast<uint32_t>(tables_.size());
   for (const SourceMember& member : current.source.members) {
     BoundTable table{.relation_oid = member.table_oid,
                      .named_oid = source.relation_id,
                      .alias = call_postgres([&] { return get_rel_name(source.relation_id); }),
-                     .versions = range};
+                     .versions = range,
+                     .reference_id = reference_id,
+                     .reference_scan_count = static_cast<uint32_t>(current.source.members.size())};
     for (const auto& [column_id, schema] : source.columns) {
       const ColumnNumber number = schema.column_number;
       table.columns.push_back(member.table_oid == source.relation_id ? number : call_postgres([&] {
@@ -116,8 +119,15 @@ std::vector<SignedRows> ViewBinder::bind_change_terms(std::span<const ChangeHand
                            std::bind_front(&ViewBinder::scan_source, this));
 }
 
-SignedRows ViewBinder::bind_changes(std::span<const Oid> unchanged_oids) {
-  return append_signed_rows(plan_, bind_change_terms(choose_handlings(unchanged_oids)));
+SignedRows ViewBinder::bind_changes(std::span<const ChangeHandling> handlings,
+                                    const ChangeFilters& filters) {
+  return append_signed_rows(
+      plan_, make_change_terms(plan_, *definition_, handlings,
+                               std::bind_front(&ViewBinder::scan_source, this), filters));
+}
+
+SignedRows ViewBinder::bind_net_changes(const ViewSource& source) {
+  return net_changes(plan_, scan_source(source, SourceVersions::kChanges));
 }
 
 SignedRows ViewBinder::bind_stored_rows() {

@@ -24,14 +24,16 @@ class ViewBinder {
 
   // For a build: the sources' rows in the target.
   SignedRows bind_target_rows();
-  // For an advance: the changes from the base to the target. After kStoredExtremeDeleted, the view
-  // must be built again. The tables `unchanged_oids` get no join; if one of them has changed in a
-  // column that the view reads, the plan raises kViewSourceChanged.
-  SignedRows bind_changes(std::span<const Oid> unchanged_oids = {});
+  // For an advance: the changes from the base to the target; see make_change_terms(). Precondition:
+  // not all `handlings` are kOmitted.
+  SignedRows bind_changes(std::span<const ChangeHandling> handlings, const ChangeFilters& filters);
+  // The columns of one source and the sign, without the changes that cancel in those columns.
+  SignedRows bind_net_changes(const ViewSource& source);
   // A plain scan of the storage table.
   SignedRows bind_stored_rows();
   // For a reader: an append of the stored rows and the change terms of the sources that may have
-  // been written since the base.
+  // been written since the base. The tables `unchanged_oids` get no join; if one of them has
+  // changed in a column that the view reads, the plan raises kViewSourceChanged.
   SignedRows bind_current_rows(std::span<const Oid> unchanged_oids = {});
 
  private:

@@ -54,10 +54,11 @@ void define_maintenance_settings() {
                            "Lets background workers maintain copies and incremental views.",
                            nullptr, &settings.is_enabled, settings.is_enabled, PGC_SIGHUP, 0,
                            nullptr, nullptr, nullptr);
-  DefineCustomIntVariable("mpp.view_advance_rows",
-                          "Pending rows at which a copy or an incremental view is advanced.",
-                          nullptr, &settings.advance_row_count, settings.advance_row_count, 1,
-                          INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "mpp.view_advance_rows",
+      "Pending rows per data node at which a copy or an incremental view is advanced.", nullptr,
+      &settings.advance_row_count, settings.advance_row_count, 1, INT_MAX, PGC_SIGHUP, 0, nullptr,
+      nullptr, nullptr);
   DefineCustomIntVariable(
       "mpp.view_advance_interval",
       "Age of its base at which a copy or an incremental view is advanced after any commit.",

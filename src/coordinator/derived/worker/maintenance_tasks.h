@@ -13,7 +13,8 @@ namespace mpp {
 
 struct MaintenanceSettings {
   bool is_enabled = true;
-  int advance_row_count = 4000;
+  // For each data node, because an advance has a fixed cost on each.
+  int advance_row_count = 1000;
   int advance_interval_milliseconds = 10'000;
   // Negative if there is no limit.
   int retention_limit_kilobytes = 10 << 20;

@@ -27,6 +27,8 @@ using Clock = std::chrono::steady_clock;
 
 // After a longer advance, the builder runs the next one, so that other tables do not wait for it.
 constexpr std::chrono::seconds kMaxShortAdvanceDuration{2};
+// With more pending rows per data node, the deletions in a copy may touch all its row groups.
+constexpr int64_t kMaxShortCopyAdvanceRowCount = 20'000;
 // The advances of a table with few pending rows take at most a tenth of the time.
 constexpr int kIntervalPerAdvanceDuration = 10;
 // The search for fragmented ranges reads the whole view.
@@ -47,6 +49,10 @@ int64_t read_change_statistics(const DerivedTable& table) {
   return row_count;
 }
 
+int64_t get_advance_row_count() {
+  return int64_t{get_maintenance_settings().advance_row_count} * get_node_count();
+}
+
 Clock::duration get_advance_interval() {
   return std::chrono::milliseconds(get_maintenance_settings().advance_interval_milliseconds);
 }
@@ -56,9 +62,17 @@ Clock::duration get_base_age(const DerivedTable& table) {
   return std::chrono::microseconds(std::abs(GetCurrentTimestamp() - table.base_time));
 }
 
+bool is_advance_due(const DerivedTable& table, const DerivedActivity& activity,
+                    int64_t pending_row_count) {
+  const Clock::duration age = get_base_age(table);
+  return pending_row_count >= get_advance_row_count() ||
+         (activity.is_advance_requested && age >= activity.advance_duration) ||
+         age >= std::max(get_advance_interval(),
+                         activity.advance_duration * kIntervalPerAdvanceDuration);
+}
+
 bool is_fold_due(const DerivedTable& table, const DerivedActivity& activity) {
-  return std::cmp_greater_equal(activity.unfolded_row_count,
-                                get_maintenance_settings().advance_row_count) &&
+  return std::cmp_greater_equal(activity.unfolded_row_count, get_advance_row_count()) &&
          static_cast<double>(activity.unfolded_row_count) * kMaxSearchedRowsPerUnfoldedRow >=
              estimate_table_rows(OpenRelation(table.storage_oid).get());
 }
@@ -103,11 +117,10 @@ class TableSchedule {
       request_builder(BuilderTask::kFold);
       return false;
     }
-    if (pending_row_count < settings.advance_row_count &&
-        get_base_age(*table) < std::max(get_advance_interval(),
-                                        activity.advance_duration * kIntervalPerAdvanceDuration))
-      return false;
-    if (activity.advance_duration > kMaxShortAdvanceDuration) {
+    if (!is_advance_due(*table, activity, pending_row_count)) return false;
+    if (activity.advance_duration > kMaxShortAdvanceDuration ||
+        (table->kind == DerivedKind::kCopy &&
+         pending_row_count > kMaxShortCopyAdvanceRowCount * get_node_count())) {
       request_builder(BuilderTask::kRefresh);
       return false;
     }

@@ -74,6 +74,8 @@ struct BoundTable {
   // The scans of the partitions of one table reference have the same id, and this is their number.
   uint32_t reference_id = 0;
   uint32_t reference_scan_count = 1;
+  // Replaces the estimate for a change scan whose rows have been counted.
+  std::optional<uint64_t> counted_row_count;
 };
 
 struct BoundQuery {
@@ -92,6 +94,9 @@ struct BoundQuery {
   bool has_security_barrier_view = false;
   // multiplies_rows() holds for the root. Set only if the reader may stop early.
   bool has_multiplied_rows = false;
+  // A copy may replace the scans of these versions, which must not be a change scan's. A
+  // to_snapshot must have the same commits as the snapshot of optimize_bound_query().
+  VersionRange copied_versions;
   // Set by optimize_bound_query().
   DerivedTableReport derived_tables;
 };

@@ -364,6 +364,8 @@ void describe_new_tables(BoundQuery& bound, Snapshot snapshot, std::vector<Table
                         ? describe_scanned_table(relation.get(), table, snapshot, is_joined)
                         : describe_partitions(table, snapshot));
     infos.back().apply_version_range(table.versions);
+    if (table.counted_row_count)
+      infos.back().row_count = std::max(static_cast<double>(*table.counted_row_count), 1.0);
   }
 }
 

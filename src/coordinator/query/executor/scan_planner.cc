@@ -163,6 +163,8 @@ bool ScanPlanner::avoid_plan_failure(const std::string& code) {
     return !std::exchange(options_.avoids_relayed_differences, true) ||
            !std::exchange(avoids_derived_tables_, true);
   }
+  if (code == sqlstate::kViewSourceChanged || code == sqlstate::kStoredExtremeDeleted)
+    std::ranges::for_each(bound_.derived_tables.used_ids, request_advance);
   if (code == sqlstate::kViewSourceChanged)
     return !std::exchange(options_.joins_dimension_changes, true);
   if (code == sqlstate::kStoredExtremeDeleted) return !std::exchange(options_.avoids_views, true);

@@ -64,7 +64,7 @@ std::vector<ScanOperator> make_change_scans(const DerivedTable& table, const Der
       add_scanned_partition(*similar, storage_id);
       continue;
     }
-    scan.versions.from_snapshot = table.base;
+    scan.versions = {table.base, bound.copied_versions.to_snapshot};
     scan.table_index =
         add_table(bound, {.relation_oid = member_oid,
                           .named_oid = source.table_oid,
@@ -101,7 +101,8 @@ std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, 
                          get_derived_activity(table.object_oid).pending_row_count.value_or(0))};
   for (uint32_t index = 0; index < bound.tables.size(); ++index) {
     const BoundTable& scanned = bound.tables[index];
-    if (scanned.named_oid != source->table_oid || !scanned.versions.is_current()) continue;
+    if (scanned.named_oid != source->table_oid || scanned.versions != bound.copied_versions)
+      continue;
     if (scanned.has_hidden_rows) return reject_copy("the table is behind a security barrier");
     copy.sources[index] = {list_member_columns(table, scanned.relation_oid), scanned.reference_id,
                            scanned.reference_scan_count};

@@ -19,14 +19,15 @@ void list_derived_candidates(BoundQuery& bound, Snapshot snapshot, const Optimiz
                              std::vector<TableInfo>& infos, DerivedCandidates& candidates) {
   std::vector<Oid> source_oids;
   for (const BoundTable& table : bound.tables) {
-    if (table.versions.is_current()) append_unique(source_oids, table.named_oid);
+    if (table.versions == bound.copied_versions) append_unique(source_oids, table.named_oid);
   }
   const DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
   for (const UnusableDerivedTable& table : tables.rejected) {
     bound.derived_tables.record_rejection(table.object_oid, table.reason);
   }
   candidates.is_forced = is_view_rewrite_forced();
-  add_view_candidates(tables.usable, options, {bound, snapshot, infos, candidates});
+  if (bound.copied_versions.is_current())
+    add_view_candidates(tables.usable, options, {bound, snapshot, infos, candidates});
   for (const DerivedTable& table : tables.usable) {
     if (table.kind != DerivedKind::kCopy) continue;
     if (auto copy = describe_copy_candidate(table, bound))

@@ -23,7 +23,7 @@ const ScanOperator& get_first_scan(const PlanNode& reference) {
 
 const CopiedTable* find_source(const PlanNode& node, std::span<const CopyCandidate> copies) {
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
-  if (scan == nullptr || !scan->versions.is_current() || scan->sample_fraction < 1) return nullptr;
+  if (scan == nullptr || scan->sample_fraction < 1) return nullptr;
   for (const CopyCandidate& copy : copies) {
     if (const auto entry = copy.sources.find(scan->table_index); entry != copy.sources.end())
       return &entry->second;

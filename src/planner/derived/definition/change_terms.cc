@@ -52,7 +52,7 @@ Expression make_stored_value(const StoredColumn& column, const std::optional<Exp
 
 // The last column of inputs[signed_index], if there is such an input, is the sign.
 SignedRows join_sources(QueryPlan& plan, const ViewDefinition& view, std::vector<SignedRows> inputs,
-                        size_t signed_index) {
+                        size_t signed_index, std::vector<Expression> filters = {}) {
   ColumnMap columns;
   SignedRows rows;
   std::optional<Expression> sign;
@@ -65,7 +65,7 @@ SignedRows join_sources(QueryPlan& plan, const ViewDefinition& view, std::vector
     rows.node = index == 0 ? std::move(input.node)
                            : make_node(JoinOperator{}, std::move(rows.node), std::move(input.node));
   }
-  std::vector<Expression> filters = view.filters;
+  filters.insert(filters.begin(), view.filters.begin(), view.filters.end());
   for (Expression& filter : filters) rename_columns(filter, columns);
   std::vector<NamedExpression> projection;
   for (StoredColumn column : view.columns) {
@@ -78,7 +78,23 @@ SignedRows join_sources(QueryPlan& plan, const ViewDefinition& view, std::vector
   return rows;
 }
 
-// Adds up the signs of identical rows, and drops those that cancel.
+// Makes `term` raise kViewSourceChanged if `changes` has a row. As a term of its own, the test
+// would need an exchange, and would keep join filters from reaching the scans of the other terms.
+void refuse_changes(QueryPlan& plan, SignedRows& term, SignedRows changes) {
+  Expression check = make_check(make_is_nonzero(make_column(plan, changes.columns.back())),
+                                sqlstate::kViewSourceChanged);
+  // An anti join could be swapped, and would then skip the test for an empty term. The COALESCE
+  // keeps this join from becoming one.
+  const ColumnId mark = plan.add_column(kBoolType);
+  term.node =
+      make_node(JoinOperator{.kind = JoinKind::kMark, .mark_column = mark}, std::move(term.node),
+                add_filter(std::move(changes.node), {std::move(check)}));
+  term.node = add_filter(std::move(term.node),
+                         {make_coalesce(make_not(make_column(plan, mark)), make_boolean(true))});
+}
+
+}  // namespace
+
 SignedRows net_changes(QueryPlan& plan, SignedRows changes) {
   const Aggregate sign{plan.add_column(kInt64Type), AggregateFunction::kSum,
                        changes.columns.back()};
@@ -103,23 +119,6 @@ SignedRows net_changes(QueryPlan& plan, SignedRows changes) {
   return changes;
 }
 
-// Makes `term` raise kViewSourceChanged if `changes` has a row. As a term of its own, the test
-// would need an exchange, and would keep join filters from reaching the scans of the other terms.
-void refuse_changes(QueryPlan& plan, SignedRows& term, SignedRows changes) {
-  Expression check = make_check(make_is_nonzero(make_column(plan, changes.columns.back())),
-                                sqlstate::kViewSourceChanged);
-  // An anti join could be swapped, and would then skip the test for an empty term. The COALESCE
-  // keeps this join from becoming one.
-  const ColumnId mark = plan.add_column(kBoolType);
-  term.node =
-      make_node(JoinOperator{.kind = JoinKind::kMark, .mark_column = mark}, std::move(term.node),
-                add_filter(std::move(changes.node), {std::move(check)}));
-  term.node = add_filter(std::move(term.node),
-                         {make_coalesce(make_not(make_column(plan, mark)), make_boolean(true))});
-}
-
-}  // namespace
-
 SignedRows make_target_rows(QueryPlan& plan, const ViewDefinition& view,
                             SourceScanner scan_source) {
   std::vector<SignedRows> inputs;
@@ -130,13 +129,18 @@ SignedRows make_target_rows(QueryPlan& plan, const ViewDefinition& view,
 
 std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition& view,
                                           std::span<const ChangeHandling> handlings,
-                                          SourceScanner scan_source) {
+                                          SourceScanner scan_source,
+                                          const ChangeFilters& change_filters) {
   using enum SourceVersions;
   const auto is_refused = [&](size_t index) {
     return handlings[index] == ChangeHandling::kRefused;
   };
   const auto is_unchanged = [&](size_t index) {
     return is_refused(index) || handlings[index] == ChangeHandling::kOmitted;
+  };
+  // Any order of the sources gives the same sum. A copy has only the target's rows.
+  const auto get_rank = [&](size_t index) {
+    return std::pair(handlings[index] != ChangeHandling::kJoined, index);
   };
   const auto scan_changes = [&](size_t index) {
     SignedRows changes = scan_source(view.sources[index], kChanges);
@@ -152,9 +156,14 @@ std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition&
           index == changed_index
               ? scan_changes(index)
               : scan_source(view.sources[index],
-                            index < changed_index || is_unchanged(index) ? kTarget : kBase));
+                            get_rank(index) < get_rank(changed_index) || is_unchanged(index)
+                                ? kTarget
+                                : kBase));
     }
-    terms.push_back(join_sources(plan, view, std::move(inputs), changed_index));
+    const auto filters = change_filters.find(changed_index);
+    terms.push_back(join_sources(
+        plan, view, std::move(inputs), changed_index,
+        filters == change_filters.end() ? std::vector<Expression>() : filters->second));
   }
   if (std::ranges::count(handlings, ChangeHandling::kRefused) == 0) return terms;
   if (terms.empty()) {

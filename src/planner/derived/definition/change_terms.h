@@ -4,6 +4,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
+
 #include "planner/derived/definition/view_definition.h"
 
 namespace mpp {
@@ -40,12 +42,19 @@ enum class ChangeHandling : uint8_t {
   kOmitted,  // The caller has proved that there is no change.
 };
 
+using ChangeFilters = std::map<size_t, std::vector<Expression>>;
+
 // Returns terms whose ungrouped rows add up to the view in the target minus the view in the base.
 // `handlings` has one entry per source. The result is empty if all are kOmitted. A term can raise
-// kStoredExtremeDeleted.
+// kStoredExtremeDeleted. The terms of the other sources read a kJoined one in the target.
+// `change_filters` has, by source index, conditions on its columns that all its net changes meet.
 std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition& view,
                                           std::span<const ChangeHandling> handlings,
-                                          SourceScanner scan_source);
+                                          SourceScanner scan_source,
+                                          const ChangeFilters& change_filters = {});
+
+// Adds up the signs of the identical rows of a kChanges scan, and drops those that cancel.
+SignedRows net_changes(QueryPlan& plan, SignedRows changes);
 
 // UNION ALL. Precondition: `terms` is not empty.
 SignedRows append_signed_rows(QueryPlan& plan, std::vector<SignedRows> terms);

@@ -1,0 +1,111 @@
+#include "coordinator/derived/maintenance/view_changes.h"
+
+#include "coordinator/derived/maintenance/change_counts.h"
+#include "coordinator/derived/maintenance/key_range.h"
+#include "coordinator/query/binder/plan_builder.h"
+#include "coordinator/query/binder/table_statistics.h"
+#include "planner/predicates.h"
+#include "postgres/postgres_objects.h"
+
+namespace mpp {
+namespace {
+
+const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
+  return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
+}
+
+double estimate_source_rows(const DerivedTable& view, Oid source_oid) {
+  double row_count = 0;
+  for (const SourceMember& member : get_members(view, source_oid))
+    row_count += estimate_table_rows(OpenRelation(member.table_oid).get());
+  return row_count;
+}
+
+bool is_join_key(const ViewDefinition& definition, const ScanColumn& column) {
+  return column.schema.type.id != TypeId::kOpaque &&
+         std::ranges::any_of(definition.filters, [&](const Expression& filter) {
+           return is_column_equality(filter) &&
+                  std::ranges::count(filter.arguments, column.column_id, &Expression::column_id) >
+                      0;
+         });
+}
+
+}  // namespace
+
+ViewChanges::ViewChanges(const DerivedTable& view, const DistributedSnapshot& target)
+    : view_(view),
+      target_(target),
+      member_row_counts_(count_member_changes(view.sources, {view.base, target})) {
+  const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
+  const auto largest_source = std::ranges::max_element(
+      definition->sources, {},
+      [&](const ViewSource& source) { return estimate_source_rows(view, source.relation_id); });
+  for (const ViewSource& source : definition->sources) {
+    handlings_.push_back(!has_changes(source.relation_id) ? ChangeHandling::kOmitted
+                         : &source == &*largest_source    ? ChangeHandling::kJoined
+                                                          : ChangeHandling::kNetted);
+    if (handlings_.back() == ChangeHandling::kNetted)
+      list_changed_keys(*definition, handlings_.size() - 1);
+  }
+  may_read_copies_ = contains(handlings_, ChangeHandling::kNetted);
+}
+
+bool ViewChanges::is_empty() const {
+  return std::ranges::count(handlings_, ChangeHandling::kOmitted) == std::ssize(handlings_);
+}
+
+SignedRows ViewChanges::bind_rows(BoundQuery& query, ViewBinder& binder) const {
+  SignedRows rows = binder.bind_changes(handlings_, filters_);
+  set_row_counts(query);
+  if (may_read_copies_) query.copied_versions.to_snapshot = target_;
+  return rows;
+}
+
+bool ViewChanges::has_changes(Oid source_oid) const {
+  return std::ranges::any_of(get_members(view_, source_oid), [&](const SourceMember& member) {
+    return member_row_counts_.contains(member.table_oid);
+  });
+}
+
+void ViewChanges::set_row_counts(BoundQuery& query) const {
+  for (BoundTable& table : query.tables) {
+    if (!table.versions.from_snapshot) continue;
+    const auto count = member_row_counts_.find(table.relation_oid);
+    table.counted_row_count = count == member_row_counts_.end() ? 0 : count->second;
+  }
+}
+
+// The optimizer copies a list of keys to the joined table. There it selects nodes, row groups and a
+// copy, which a join filter cannot.
+void ViewChanges::list_changed_keys(const ViewDefinition& definition, size_t source_index) {
+  const ViewSource& source = definition.sources[source_index];
+  BoundQuery query;
+  SignedRows changes =
+      ViewBinder(query.plan, query.tables, view_, target_).bind_net_changes(source);
+  set_row_counts(query);
+  std::vector<Expression> columns;
+  std::vector<size_t> key_indexes;
+  std::vector<ColumnId> keys;
+  for (const ScanColumn& column : source.columns) {
+    if (is_join_key(definition, column)) {
+      key_indexes.push_back(columns.size());
+      keys.push_back(changes.columns[columns.size()]);
+    }
+    columns.push_back(make_column(column.column_id, column.schema.type));
+  }
+  if (keys.empty()) return;
+  query.plan.root = make_node(AggregateOperator{keys}, std::move(changes.node));
+  query.plan.root.output_columns = keys;
+  KeyRange range = fetch_key_range(std::move(query), std::move(key_indexes));
+  // A NULL key joins no row.
+  std::erase_if(range.rows, [](const std::vector<Value>& row) {
+    return std::ranges::any_of(row, [](const Value& value) { return is_null(value); });
+  });
+  if (range.is_empty()) {
+    handlings_[source_index] = ChangeHandling::kOmitted;
+  } else {
+    filters_[source_index] = make_range_filters(columns, range);
+  }
+}
+
+}  // namespace mpp
