@@ -1,6 +1,9 @@
 #include "engine/query_manager.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <atomic>
 #include <ctime>
 #include <deque>
 #include <utility>
@@ -26,6 +29,15 @@ namespace {
 std::vector<Endpoint> add_future_nodes(std::vector<Endpoint> nodes) {
   while (nodes.size() < kMaxNodeCount) nodes.push_back({fmt::format("#{}", nodes.size())});
   return nodes;
+}
+
+// Returns the CPU time of the calling thread since its previous call.
+uint64_t take_thread_cpu_nanoseconds() {
+  thread_local uint64_t previous_total = 0;
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const auto total = static_cast<uint64_t>((time.tv_sec * 1'000'000'000) + time.tv_nsec);
+  return total - std::exchange(previous_total, total);
 }
 
 // What the slices of one node depend on.
@@ -179,6 +191,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
         memory_budget_(manager.memory_budget_.get_limit_bytes(), &manager.memory_budget_) {}
 
   bool run(TaskClock::time_point deadline) override {
+    take_thread_cpu_nanoseconds();
+    const absl::Cleanup add_cpu_time = [&] { cpu_nanoseconds_ += take_thread_cpu_nanoseconds(); };
     MutexLock lock(mutex_);
     if (state_ == State::kReceived) {
       state_ = State::kPreparing;
@@ -328,8 +342,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
                },
            .on_finished =
                [this](const QueryRuntime& runtime, const std::exception_ptr& error) {
-                 finish(error, request_.is_analyzed ? runtime.get_statistics()
-                                                    : std::vector<OperatorStatistics>());
+                 finish(error, runtime.get_statistics());
                }});
       state_ = State::kRunning;
     } catch (...) {
@@ -338,7 +351,13 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   }
 
   void finish(const std::exception_ptr& error, std::vector<OperatorStatistics> statistics) {
-    QueryFinished result{.query_id = request_.query_id, .statistics = std::move(statistics)};
+    QueryUsage usage{cpu_nanoseconds_ + take_thread_cpu_nanoseconds()};
+    for (const OperatorStatistics& entry : statistics) {
+      usage.sent_byte_count += entry.sent_byte_count;
+      usage.spilled_byte_count += entry.spilled_byte_count;
+    }
+    QueryFinished result{.query_id = request_.query_id, .usage = usage};
+    if (request_.is_analyzed) result.statistics = std::move(statistics);
     try {
       if (error) std::rethrow_exception(error);
     } catch (...) {
@@ -352,6 +371,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   StartQuery request_;
   MemoryBudget memory_budget_;
   std::shared_ptr<const QueryPlan> plan_;
+  // Of the completed calls of run().
+  std::atomic<uint64_t> cpu_nanoseconds_ = 0;
 
   Mutex mutex_;
   State state_ ABSL_GUARDED_BY(mutex_) = State::kReceived;

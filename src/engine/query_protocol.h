@@ -35,6 +35,14 @@ struct CancelQuery {
   QueryId query_id;
 };
 
+// The resources that a query has used on data nodes.
+struct QueryUsage {
+  // Of the executor threads.
+  uint64_t cpu_nanoseconds = 0;
+  uint64_t sent_byte_count = 0;
+  uint64_t spilled_byte_count = 0;
+};
+
 // Data node to session, when its slices have ended or at the first error. It may overtake rows. A
 // slice that fails sends no end marker. A success is followed by an error if a connection that may
 // have carried the last rows is lost.
@@ -42,6 +50,8 @@ struct QueryFinished {
   QueryId query_id;
   std::optional<ErrorInfo> error;
   std::vector<OperatorStatistics> statistics;
+  // Set only in the first message of a node.
+  std::optional<QueryUsage> usage;
 };
 
 }  // namespace mpp

@@ -191,7 +191,10 @@ def test_query_text_of_another_role_is_hidden(cluster, analyst):
     assert HIDDEN_VALUE in str(cluster.execute("TABLE mpp.live_snapshots"))
     views = analyst.execute("SELECT viewname FROM pg_views WHERE schemaname = 'mpp'").fetchall()
     for (view,) in views:
-        assert HIDDEN_VALUE not in str(analyst.execute(f"TABLE mpp.{view}").fetchall())
+        # The analyst's own statements in other tests contain HIDDEN_VALUE.
+        condition = "role <> 'analyst'::regrole" if view == "query_history" else "true"
+        rows = analyst.execute(f"SELECT * FROM mpp.{view} WHERE {condition}").fetchall()
+        assert HIDDEN_VALUE not in str(rows)
 
 
 def test_only_reporting_functions_are_callable(analyst):
@@ -247,3 +250,16 @@ def test_explain_has_no_counters_of_hidden_rows(cluster, analyst, table, output_
     assert plan.count("actual time=") + plan.count("actual rows") == 1
     assert "row groups" not in plan
     assert "sent bytes" not in plan
+
+
+def test_query_history_hides_statements_of_other_roles(cluster, analyst):
+    finance = cluster.connect(user="finance", password=PASSWORD)
+    # EXPLAIN ANALYZE waits for the reports of all nodes.
+    statement = f"EXPLAIN ANALYZE SELECT id FROM salaries WHERE name > '{HIDDEN_VALUE}'"
+    finance.execute(statement)
+    query = f"""
+        SELECT role::text, query, queue_ms >= 0, cpu_ms > 0, sent_bytes > 0, has_all_nodes
+        FROM mpp.query_history WHERE pid = {finance.info.backend_pid}"""
+    assert finance.execute(query).fetchall() == [("finance", statement, *[True] * 4)]
+    hidden_row = ("finance", "<insufficient privilege>", *[None] * 4)
+    assert analyst.execute(query).fetchall() == [hidden_row]

@@ -9,6 +9,7 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/node_use.h"
+#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/node_assignment.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
@@ -80,6 +81,7 @@ class RunningQuery final : public DistributedQuery {
                                 estimate_running_query_count() >= kMinSharingQueryCount;
     const Urgency urgency = shares_packets ? Urgency::kDelayable : Urgency::kImmediate;
     registration_.emplace(node_indexes_);
+    record_query_dispatch(registration_->get_query_id(), node_indexes_.size());
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
       notify_nodes(

@@ -9,6 +9,7 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/node_use.h"
+#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
@@ -175,6 +176,7 @@ class Session : public Transport {
   }
 
   void handle_query_finished(NodeIndex node_index, QueryFinished finished) {
+    if (finished.usage) record_query_usage(finished.query_id, *finished.usage);
     const auto entry = queries.find(finished.query_id.sequence);
     if (entry == queries.end()) return;
     Query& query = entry->second;

@@ -8,6 +8,7 @@
 
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
+#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
@@ -343,6 +344,7 @@ void wait_for_grant() {
 
 AdmissionGrant::AdmissionGrant(AdmissionRequest request)
     : node_priority_(query_priority + (request.is_load ? kLoadPriorityIncrease : 0)) {
+  const QueueTimer queue_timer;
   const bool is_trivial = request.cost < kTrivialRowCount * get_node_count() &&
                           request.memory_bytes <= kTrivialMemoryBytes;
   // A grant of an earlier statement belongs to an idle cursor, and has not counted since. A queued

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "coordinator/catalog/row_visibility.h"
+#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/evaluation_error.h"
@@ -183,7 +184,10 @@ bool ScanPlanner::may_be_derived_table_error(const Error& error) const {
 
 void ScanPlanner::record_plan_success() const {
   if (!plan_) return;
-  for (const Oid object_oid : bound_.derived_tables.used_ids) record_derived_table_use(object_oid);
+  for (const Oid object_oid : bound_.derived_tables.used_ids) {
+    record_derived_table_use(object_oid);
+    record_statement_derived_table(object_oid);
+  }
   for (const ExchangeOperator* exchange : list_cached_broadcasts(*plan_)) {
     get_broadcast_history().record_success(exchange->cache_id, exchange->caching);
   }

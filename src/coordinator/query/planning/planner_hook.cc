@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/interrupts.h"
+#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/planning/query_splitter.h"
@@ -136,6 +137,7 @@ void initialize_queries() {
   define_query_settings();
   initialize_session_memory();
   initialize_broadcast_history();
+  initialize_query_history();
   set_interrupt_handler(check_for_interrupts);
   set_interruptible_searcher(search_in_postgres);
   RegisterCustomScanMethods(&kQueryScanMethods);
