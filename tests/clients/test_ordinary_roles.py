@@ -34,6 +34,8 @@ def module_cluster(start_module_cluster):
         CREATE VIEW by_view WITH (security_barrier) AS SELECT * FROM by_row WHERE id + 0 = 0;
         GRANT SELECT ON by_view TO analyst;
         CREATE FUNCTION public.get_private() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE FUNCTION count_salaries() RETURNS bigint LANGUAGE sql SECURITY DEFINER
+          AS 'SELECT count(*) FROM salaries';
         REVOKE EXECUTE ON FUNCTION get_private FROM PUBLIC;
         RESET ROLE;
         REVOKE EXECUTE ON FUNCTION md5(text), upper(text), sum(int), row_number() FROM PUBLIC;
@@ -182,19 +184,20 @@ def test_statistics_and_node_figures_need_access_to_all_rows(analyst):
     assert analyst.execute(statistics).fetchall() == [("by_column", "id")]
 
 
-def test_query_text_of_another_role_is_hidden(cluster, analyst):
+def test_query_text_of_another_role_is_hidden(cluster):
+    # Empties mpp.query_history, where the analyst's own statements contain HIDDEN_VALUE.
+    cluster.restart()
+    analyst = cluster.connect(user="analyst", password=PASSWORD)
     finance = cluster.connect(user="finance", password=PASSWORD)
     finance.execute(
         "BEGIN; DECLARE rows CURSOR FOR SELECT repeat(name, 100) FROM salaries;"
         f" FETCH rows /* {HIDDEN_VALUE} */"
     )
     assert HIDDEN_VALUE in str(cluster.execute("TABLE mpp.live_snapshots"))
+    assert HIDDEN_VALUE in str(cluster.execute("TABLE mpp.query_history"))
     views = analyst.execute("SELECT viewname FROM pg_views WHERE schemaname = 'mpp'").fetchall()
     for (view,) in views:
-        # The analyst's own statements in other tests contain HIDDEN_VALUE.
-        condition = "role <> 'analyst'::regrole" if view == "query_history" else "true"
-        rows = analyst.execute(f"SELECT * FROM mpp.{view} WHERE {condition}").fetchall()
-        assert HIDDEN_VALUE not in str(rows)
+        assert HIDDEN_VALUE not in str(analyst.execute(f"TABLE mpp.{view}").fetchall())
 
 
 def test_only_reporting_functions_are_callable(analyst):
@@ -263,3 +266,35 @@ def test_query_history_hides_statements_of_other_roles(cluster, analyst):
     assert finance.execute(query).fetchall() == [("finance", statement, *[True] * 4)]
     hidden_row = ("finance", "<insufficient privilege>", *[None] * 4)
     assert analyst.execute(query).fetchall() == [hidden_row]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT count(*) FROM by_row WHERE amount > 100",
+        "SELECT count(*) FROM by_view WHERE amount > 100",
+        "SELECT count_salaries()",
+        "COPY by_row TO STDOUT",
+        "CREATE TABLE copied AS TABLE by_row",
+        "INSERT INTO own TABLE by_row",
+        "UPDATE by_row SET amount = 8 WHERE amount > 100",
+        "FETCH ALL hidden_rows",
+    ],
+)
+def test_query_history_has_no_counters_of_hidden_rows(cluster, analyst, statement):
+    query = """
+        SELECT num_nonnulls(cpu_ms, sent_bytes, spilled_bytes, has_all_nodes, derived_tables)
+        FROM mpp.query_history WHERE pid = %s AND query = %s"""
+    parameters = (analyst.info.backend_pid, statement)
+    with analyst.transaction(force_rollback=True):
+        if statement.startswith("FETCH"):
+            analyst.execute("DECLARE hidden_rows CURSOR FOR TABLE by_row")
+        if statement.startswith("COPY"):
+            with analyst.cursor().copy(statement) as copy:
+                list(copy.rows())
+        else:
+            analyst.execute(statement)
+    assert analyst.execute(query, parameters).fetchall() == [(0,)]
+    assert cluster.connect().execute(query, parameters).fetchall() == [(5,)]
+    analyst.execute("TABLE own")
+    assert analyst.execute(query, (parameters[0], "TABLE own")).fetchall() == [(5,)]

@@ -1,4 +1,5 @@
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/catalog/row_visibility.h"
 
 #include <algorithm>
 #include <optional>
@@ -319,6 +320,7 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
     Relation relation, Snapshot snapshot, std::vector<ColumnSchema> columns, double sample_fraction,
     bool emits_distinct_samples, VersionRange versions) {
   const std::shared_ptr<const TableDescriptor> table = describe_visible_table(relation, snapshot);
+  if (!call_postgres([&] { return can_read_all_rows(relation->rd_id); })) record_hidden_row_read();
   auto plan = std::make_shared<QueryPlan>();
   ScanOperator scan{.storage_id = table->schema.storage_id,
                     .sample_fraction = sample_fraction,

@@ -7,9 +7,7 @@
 #include "postgres/error_boundary.h"
 
 extern "C" {
-#include "catalog/pg_authid.h"
 #include "catalog/pg_type.h"
-#include "utils/acl.h"
 #include "utils/array.h"
 }
 
@@ -30,22 +28,21 @@ Field make_derived_table_array(const QueryHistoryEntry& entry) {
 }
 
 void write_query_history(RowWriter write_row) {
-  for (const QueryHistoryEntry& entry : list_query_history()) {
-    // The rule of pg_stat_activity.
-    const bool is_visible = call_postgres([&] {
-      return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
-             has_privs_of_role(GetUserId(), entry.role_oid);
-    });
+  for (const RecordedStatement& statement : list_query_history()) {
+    const QueryHistoryEntry& entry = statement.entry;
+    const bool is_visible = call_postgres([&] { return entry.is_visible(); });
+    const bool is_usage_visible = call_postgres([&] { return entry.is_usage_visible(); });
     const auto mask_field = [&](Field field) { return is_visible ? field : Field(); };
+    const auto mask_usage = [&](Field field) { return is_usage_visible ? field : Field(); };
     write_row({UInt64GetDatum(entry.id), Int32GetDatum(entry.pid), ObjectIdGetDatum(entry.role_oid),
                mask_field(make_timestamp(entry.start_timestamp)),
                mask_field(make_milliseconds(entry.queue_time)),
-               mask_field(make_milliseconds(std::chrono::nanoseconds(entry.usage.cpu_nanoseconds))),
-               mask_field(UInt64GetDatum(entry.usage.sent_byte_count)),
-               mask_field(UInt64GetDatum(entry.usage.spilled_byte_count)),
-               mask_field(BoolGetDatum(entry.pending_report_count == 0)),
-               mask_field(make_derived_table_array(entry)),
-               make_text(is_visible ? entry.text.data() : "<insufficient privilege>")});
+               mask_usage(make_milliseconds(std::chrono::nanoseconds(entry.usage.cpu_nanoseconds))),
+               mask_usage(UInt64GetDatum(entry.usage.sent_byte_count)),
+               mask_usage(UInt64GetDatum(entry.usage.spilled_byte_count)),
+               mask_usage(BoolGetDatum(entry.pending_report_count == 0)),
+               mask_usage(make_derived_table_array(entry)),
+               make_text(is_visible ? statement.text : "<insufficient privilege>")});
   }
 }
 

@@ -3,7 +3,6 @@
 #include <chrono>
 
 #include "coordinator/catalog/row_visibility.h"
-#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/evaluation_error.h"
@@ -120,6 +119,7 @@ void ScanPlanner::optimize_plan() {
   bound_.has_security_barrier_view |=
       call_postgres([&] { return has_row_barrier(scan_.get_executor()); });
   optimize_bound_query(bound_, scan_.get_executor().es_snapshot, options_);
+  if (std::ranges::any_of(bound_.tables, &BoundTable::has_hidden_rows)) hidden_row_scope_.emplace();
   restart_risk_ = find_restart_risk(bound_.plan, bound_.derived_tables);
   // The filters of a plain table scan run in PostgreSQL's order.
   is_speculative_ =

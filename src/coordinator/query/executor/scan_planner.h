@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/executor/row_destination.h"
 #include "coordinator/query/executor/slot_converter.h"
@@ -73,6 +74,7 @@ class ScanPlanner {
   bool avoids_derived_tables_ = false;
   // Its plan is moved to `plan_`.
   BoundQuery bound_;
+  std::optional<HiddenRowScope> hidden_row_scope_;
   std::shared_ptr<const QueryPlan> plan_;
   // The plan can raise an error that PostgreSQL's own would not.
   bool is_speculative_ = false;
