@@ -58,7 +58,7 @@ def test_slow_row_blocks_queries(cluster):
         BEGIN FOR step IN 1..step_count LOOP total = total + step; END LOOP; RETURN total; END $$;
         CREATE TABLE jobs AS SELECT 2000000 AS step_count;
         CREATE TABLE notes AS SELECT 'b' || repeat('a', 3000) || 'z' AS note;
-        SET statement_timeout = '500s'""")
+        SET statement_timeout = '200s'""")
     future = run_in_background(slow_connection.execute, SLOW_ROW_QUERY)
     wait_until(lambda: count_running_queries(cluster) > 0)
     for _ in range(2):
