@@ -1,4 +1,4 @@
-"""Starts a small cluster, loads the warehouse and runs the main job on it."""
+"""Starts a small cluster, loads the warehouse, and runs the main job with copies and views."""
 
 import shlex
 import socket
@@ -8,6 +8,7 @@ from pathlib import Path
 
 from psycopg.conninfo import make_conninfo
 
+from bench.derived_tables import replace_derived_tables
 from bench.loading import LoadOptions, load_warehouse
 from bench.main_job.driver import run_main_job
 from bench.main_job.history import JobOptions
@@ -46,6 +47,8 @@ def run_demo(directory: Path, port: int, row_count: int, duration: float) -> boo
             reference = f"{reference_directory}/reference.duckdb"
             print("\nLoading the warehouse")
             load_warehouse(LoadOptions(target, row_count))
+            print("\nCreating copies and incremental views, which reports use without naming them")
+            replace_derived_tables(target, "views")
             print("\nLoading the same rows into DuckDB, to check the answers")
             load_warehouse(LoadOptions(reference, row_count))
             print(f"\nRunning reports beside loads and corrections for {duration:g} s", flush=True)
@@ -59,6 +62,7 @@ def run_demo(directory: Path, port: int, row_count: int, duration: float) -> boo
                 process_count=1,
                 sample_count=36,
                 audit_interval=1,
+                verification_interval=0.2,
                 bulk_corrections_per_minute=60 / duration,
                 dimension_updates_per_minute=180 / duration,
             )

@@ -23,13 +23,14 @@ def test_tutorial_gives_postgresql_results_and_the_described_plans(oracle):
         elif "mpp.table_sizes" in statement:
             skews = dict(oracle.mpp.execute(statement).fetchall())
             assert 1 <= skews["order_lines"] < 1.05
-        elif re.match(r"ALTER TABLE \w+ SET \(mpp", statement):
+        elif re.match(r"ALTER TABLE \w+ SET \(mpp|CREATE MATERIALIZED VIEW", statement):
             oracle.mpp.execute(statement)
         elif statement.startswith("SELECT"):
             assert oracle.assert_same_result(statement, is_ordered=True)
         else:
             oracle.execute(statement)
-    moving_join, local_join, unordered_scan, ordered_scan = plans
+    moving_join, local_join, unordered_scan, ordered_scan, view_scan = plans
     assert re.search("Repartition|Broadcast", moving_join)
     assert not re.search("Repartition|Broadcast", local_join)
     assert count_pruned_row_groups(ordered_scan) > count_pruned_row_groups(unordered_scan)
+    assert "Derived Tables: status_totals" in view_scan
