@@ -76,3 +76,24 @@ def test_a_dimension_is_scanned_again_only_without_the_join_cache(start_cluster,
     plan = "\n".join(line for (line,) in connection.execute(f"EXPLAIN ANALYZE {query}"))
     scanned_group_count = re.findall(r"Scan on colors.*?Row Groups Scanned: (\d+)", plan, re.DOTALL)
     assert scanned_group_count == ["0" if is_enabled else "1"]
+
+
+@pytest.mark.parametrize("key_type", ["integer", "text", "numeric"])
+def test_join_filter_of_an_append_applies_to_branches_without_a_scan(oracle, key_type):
+    oracle.execute(f"""
+        CREATE TABLE facts (key {key_type}, value integer) WITH (mpp.distributed_by = 'key');
+        CREATE TABLE keys (key {key_type} PRIMARY KEY, label integer) WITH (mpp.replicated);
+        INSERT INTO facts SELECT nullif(n % 500, 3), n FROM generate_series(1, 30000) n;
+        INSERT INTO keys SELECT n, n * 2 FROM generate_series(0, 499, 7) n;
+        ANALYZE facts, keys""")
+    branches = f"""(
+        SELECT key, value FROM facts
+        UNION ALL SELECT nullif(value % 900, 7)::{key_type}, 1 FROM facts WHERE value < 2000
+        UNION ALL SELECT 14::{key_type}, value FROM facts WHERE value < 10
+        UNION ALL SELECT value::{key_type}, count(*) FROM facts WHERE value < 50 GROUP BY value
+        UNION ALL VALUES (21::{key_type}, 1), (22::{key_type}, 1), (NULL, 1)) branches"""
+    for result in ("count(*)", "sum(value)", "sum(value * label), max(key)"):
+        oracle.assert_same_result(f"SELECT {result} FROM {branches} JOIN keys USING (key)")
+    oracle.assert_same_result(
+        f"SELECT sum(value) FROM {branches} WHERE key IN (SELECT key FROM keys)"
+    )

@@ -45,6 +45,31 @@ class FilterTransform final : public Transform {
   ColumnSelector selector_;
 };
 
+class JoinFilterTransform final : public Transform {
+ public:
+  JoinFilterTransform(std::span<const JoinFilter> filters, std::span<const ColumnId> input_columns,
+                      std::span<const ColumnId> output_columns)
+      : filters_(filters),
+        input_columns_(input_columns),
+        selector_(input_columns, output_columns) {}
+
+  TransformResult transform(Batch& input, Batch& output) override {
+    for (const auto& [column_id, filter] : filters_) {
+      filter->select(input.columns[find_column_index(input_columns_, column_id)], row_indexes_);
+      if (row_indexes_.empty()) return TransformResult::kNeedsInput;
+      if (row_indexes_.size() < input.row_count) input = select_rows(input, row_indexes_);
+    }
+    output = selector_.take_columns(input);
+    return TransformResult::kNeedsInput;
+  }
+
+ private:
+  std::span<const JoinFilter> filters_;
+  std::span<const ColumnId> input_columns_;
+  ColumnSelector selector_;
+  std::vector<uint32_t> row_indexes_;
+};
+
 class ProjectTransform final : public Transform {
  public:
   // `selector` sees the input columns followed by the results.
@@ -243,7 +268,8 @@ class StreamingOperator final : public PhysicalOperator {
 // Runs its children one after the other.
 class UnionAll final : public PhysicalOperator {
  public:
-  UnionAll(const SliceContext& slice, const PlanNode& node, const InputRequirements& requirements) {
+  UnionAll(const SliceContext& slice, const PlanNode& node, const InputRequirements& requirements)
+      : counters_(slice.get_counters(node)) {
     const auto& append = std::get<AppendOperator>(node.operation);
     for (size_t index = 0; index < node.children.size(); ++index) {
       const auto translate = [&](ColumnId& column_id) {
@@ -252,19 +278,48 @@ class UnionAll final : public PhysicalOperator {
       InputRequirements child_requirements = requirements;
       std::ranges::for_each(child_requirements.columns, translate);
       std::ranges::for_each(child_requirements.join_filters, translate, &JoinFilter::column_id);
-      inputs_.emplace_back(slice, node.children[index]).open(std::move(child_requirements));
+      branches_.emplace_back(slice, node.children[index], std::move(child_requirements));
     }
   }
 
   std::optional<Pipeline> get_next_pipeline() override {
-    for (; !inputs_.empty(); inputs_.pop_front()) {
-      if (auto pipeline = inputs_.front().get_next_pipeline()) return pipeline;
+    for (; !branches_.empty(); branches_.pop_front()) {
+      Branch& branch = branches_.front();
+      std::optional<Pipeline> pipeline = branch.input.get_next_pipeline();
+      if (!pipeline) continue;
+      if (!pipeline->has_sink() && !branch.filters.empty()) {
+        add_transform(*pipeline, counters_, [&branch] {
+          return std::make_unique<JoinFilterTransform>(branch.filters, branch.input_columns,
+                                                       branch.output_columns);
+        });
+      }
+      return pipeline;
     }
     return std::nullopt;
   }
 
  private:
-  std::deque<PlanInput> inputs_;
+  struct Branch {
+    Branch(const SliceContext& slice, const PlanNode& child, InputRequirements requirements)
+        : input(slice, child), output_columns(requirements.columns) {
+      for (JoinFilter& filter : std::exchange(requirements.join_filters, {})) {
+        const bool is_pushed_down = can_apply_join_filter(child, filter.column_id);
+        if (!is_pushed_down) add_columns(requirements.columns, std::span(&filter.column_id, 1));
+        (is_pushed_down ? requirements.join_filters : filters).push_back(std::move(filter));
+      }
+      input_columns = requirements.columns;
+      input.open(std::move(requirements));
+    }
+
+    PlanInput input;
+    std::vector<ColumnId> output_columns;
+    std::vector<ColumnId> input_columns;
+    // The join filters that no scan of the child can apply.
+    std::vector<JoinFilter> filters;
+  };
+
+  PlanNodeCounters& counters_;
+  std::deque<Branch> branches_;
 };
 
 }  // namespace

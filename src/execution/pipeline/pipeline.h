@@ -192,13 +192,18 @@ class PlanInput {
   bool is_closed_ = false;
 };
 
+// The children of an append for which visit_filter_targets() must succeed.
+enum class AppendBranches : uint8_t { kAll, kAny };
+
 // Follows a filter on the output column `column_id` of `node` down to the leaves and exchanges of
 // the slice. Returns whether it has the same effect there, and `visit` returned true for each.
 bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
-                          absl::FunctionRef<bool(const PlanNode&, ColumnId)> visit);
+                          absl::FunctionRef<bool(const PlanNode&, ColumnId)> visit,
+                          AppendBranches branches = AppendBranches::kAll);
 
 // Returns whether a filter on the output column `column_id` of `node` can be applied by scans in
-// the same slice, with the same result as applying it to the node's output.
+// the same slice, with the same result as applying it to the node's output. An append itself
+// filters the rows of the children that have no such scan.
 bool can_apply_join_filter(const PlanNode& node, ColumnId column_id);
 
 inline Pipeline make_pipeline(std::shared_ptr<Source> source, PlanNodeCounters& counters) {

@@ -85,17 +85,21 @@ void PlanInput::close() {
 }
 
 bool can_apply_join_filter(const PlanNode& node, ColumnId column_id) {
-  return visit_filter_targets(node, column_id, [](const PlanNode& target, ColumnId /*column_id*/) {
-    return is_operator<ScanOperator>(target);
-  });
+  return visit_filter_targets(
+      node, column_id,
+      [](const PlanNode& target, ColumnId /*column_id*/) {
+        return is_operator<ScanOperator>(target);
+      },
+      AppendBranches::kAny);
 }
 
 bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
-                          absl::FunctionRef<bool(const PlanNode&, ColumnId)> visit) {
+                          absl::FunctionRef<bool(const PlanNode&, ColumnId)> visit,
+                          AppendBranches branches) {
   const auto can_child_apply = [&](size_t child_index, ColumnId child_column_id) {
     const PlanNode& child = node.children[child_index];
     return contains_column(child.output_columns, child_column_id) &&
-           visit_filter_targets(child, child_column_id, visit);
+           visit_filter_targets(child, child_column_id, visit, branches);
   };
   if (node.children.empty() || is_operator<ExchangeOperator>(node)) return visit(node, column_id);
   // An aggregate emits no column of its child apart from the keys.
@@ -124,10 +128,12 @@ bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
   }
   if (const auto* append = std::get_if<AppendOperator>(&node.operation)) {
     const size_t column_index = find_column_index(append->columns, column_id);
+    const bool is_one_sufficient = branches == AppendBranches::kAny;
     for (size_t index = 0; index < node.children.size(); ++index) {
-      if (!can_child_apply(index, append->child_columns[index][column_index])) return false;
+      if (can_child_apply(index, append->child_columns[index][column_index]) == is_one_sufficient)
+        return is_one_sufficient;
     }
-    return true;
+    return !is_one_sufficient;
   }
   return false;
 }
