@@ -28,7 +28,7 @@ JOIN statuses t USING (status_id)
 GROUP BY 1, 2, 3;
 
 CREATE MATERIALIZED VIEW lane_days
-WITH (mpp.incremental, mpp.order_by = 'origin_region, ship_date') AS
+WITH (mpp.incremental, mpp.order_by = 'origin_region, destination_region, ship_date') AS
 SELECT s.ship_date, f.region AS origin_region, d.region AS destination_region, f.country AS origin,
        d.country AS destination, sum(s.weight_kg) AS weight_kg,
        sum(s.freight_charge + s.fuel_surcharge - s.carrier_cost) AS margin

@@ -8,7 +8,7 @@ namespace {
 
 // Below this many rows per node, a repartition of all rows costs less than two further exchanges.
 constexpr double kMinAlignedRowsPerNode = 2000;
-constexpr double kMaxMovedRowFraction = 0.05;
+constexpr double kMinorRowFraction = 0.05;
 constexpr double kMaxRelayedRowCount = 100'000;
 
 // Returns the columns of the append by which child `index` is distributed, or none.
@@ -43,7 +43,7 @@ void align_small_children(const AppendOperator& append, std::vector<Subplan>& ch
     moved_indexes.push_back(index);
     moved_row_count += children[index].get_row_count();
   }
-  if (moved_row_count > kMaxMovedRowFraction * largest->get_row_count()) return;
+  if (moved_row_count > kMinorRowFraction * largest->get_row_count()) return;
   for (const size_t index : moved_indexes) {
     Subplan& child = children[index];
     if (child.distribution.is_partitioned() && child.get_row_count() <= kMaxRelayedRowCount &&
@@ -76,11 +76,18 @@ Distribution get_common_distribution(const AppendOperator& append,
   return make_hash_distribution(keys);
 }
 
-void describe_columns(const AppendOperator& append, CardinalityEstimator& estimator) {
+// Ignores the children with a negligible share of the rows. A change scan has no statistics, and
+// its default distinct counts would make each join with a small table seem selective.
+void describe_columns(const AppendOperator& append, const std::vector<Subplan>& children,
+                      CardinalityEstimator& estimator) {
+  const double min_row_count =
+      kMinorRowFraction *
+      std::ranges::max_element(children, {}, &Subplan::get_row_count)->get_row_count();
   for (size_t column = 0; column < append.columns.size(); ++column) {
     ColumnEstimate widest;
-    for (const std::vector<ColumnId>& columns : append.child_columns) {
-      const ColumnEstimate estimate = estimator.get_column(columns[column]);
+    for (size_t index = 0; index < children.size(); ++index) {
+      if (children[index].get_row_count() < min_row_count) continue;
+      const ColumnEstimate estimate = estimator.get_column(append.child_columns[index][column]);
       if (estimate.distinct_count > widest.distinct_count) widest = estimate;
     }
     widest.table_index.reset();
@@ -119,7 +126,7 @@ Subplan distribute_append(PlanNode node, std::vector<Subplan> children,
                           CardinalityEstimator& estimator, const CostModel& costs,
                           const ExchangeBuilder& exchanges) {
   const auto& append = std::get<AppendOperator>(node.operation);
-  describe_columns(append, estimator);
+  describe_columns(append, children, estimator);
   align_small_children(append, children, costs, exchanges);
   Distribution distribution = choose_distribution(append, children, estimator, costs);
   double row_count = 0;
