@@ -235,3 +235,32 @@ def test_create_table_as_takes_the_order_of_its_query(items, connection):
             " WHERE table_name = 'sorted'::regclass",
         )
         connection.execute("DROP TABLE sorted")
+
+
+def test_sort_order_ends_before_a_column_of_an_unsortable_type(items, connection):
+    items.execute("CREATE TABLE staged AS SELECT day, small::text, id FROM items ORDER BY 1, 2, 3")
+    items.execute("ALTER TABLE staged ALTER small TYPE jsonb USING small::jsonb")
+    items.execute("VACUUM staged")
+    items.assert_same_result("SELECT * FROM staged")
+    order_query = "SELECT order_by::text FROM mpp.tables WHERE table_name = 'staged'::regclass"
+    assert fetch_value(connection, order_query) == "{day}"
+
+
+def test_wider_key_keeps_the_storage_of_partitions(oracle, connection):
+    oracle.execute(
+        """CREATE TABLE events (id int, day int, code int, PRIMARY KEY (id, day))
+          PARTITION BY LIST (day);
+        CREATE TABLE first_day PARTITION OF events FOR VALUES IN (0);
+        CREATE TABLE other_days PARTITION OF events DEFAULT PARTITION BY RANGE (day);
+        CREATE TABLE last_days PARTITION OF other_days DEFAULT;
+        INSERT INTO events SELECT i, i % 3, 1 FROM generate_series(1, 1000) AS i"""
+    )
+    files_query = "SELECT array_agg(pg_relation_filenode(relid)) FROM pg_partition_tree('events')"
+    file_numbers = fetch_value(connection, files_query)
+    oracle.execute("ALTER TABLE events ALTER id TYPE bigint")
+    assert fetch_value(connection, files_query) == file_numbers
+    oracle.assert_same_error("INSERT INTO events VALUES (4, 1)")
+    oracle.assert_same_error("ALTER TABLE events ALTER id TYPE bigint USING 0")
+    oracle.execute("ALTER TABLE events DROP CONSTRAINT events_pkey")
+    oracle.execute("INSERT INTO events VALUES (4, 1, 1)")
+    oracle.assert_same_error("ALTER TABLE events ALTER code TYPE bigint, ADD PRIMARY KEY (id, day)")

@@ -29,6 +29,7 @@ extern "C" {
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
 #include "mb/pg_wchar.h"
+#include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
@@ -174,13 +175,26 @@ void DdlStatement::note_created_table(Relation table) {
 void DdlStatement::note_altered_column(Oid relation_oid) {
   if (!can_have_placement(get_relation_kind(relation_oid))) return;
   const OpenRelation table(relation_oid, NoLock);
-  const auto [entry, is_first_change] = table_changes_.try_emplace(relation_oid);
-  if (!is_distributed_table(table.get())) return;
-  if (entry->second.old_columns.empty()) {
-    entry->second.old_columns = describe_columns(RelationGetDescr(table.get()));
-  }
-  if (is_first_change && new_index_oids_.empty()) {
-    entry->second.old_keys = describe_table(table.get())->schema.unique_keys;
+  note_old_keys(table.get());
+  TableChange& change = table_changes_.at(relation_oid);
+  if (is_distributed_table(table.get()) && change.old_columns.empty())
+    change.old_columns = describe_columns(RelationGetDescr(table.get()));
+}
+
+void DdlStatement::note_old_keys(Relation table) {
+  const auto [entry, is_first_change] = table_changes_.try_emplace(RelationGetRelid(table));
+  if (!is_first_change || !new_index_oids_.empty()) return;
+  if (is_distributed_table(table))
+    entry->second.old_keys = describe_table(table)->schema.unique_keys;
+  if (!is_partitioned(table)) return;
+  // ALTER COLUMN TYPE drops the keys of the partitions before it alters their columns.
+  List* partition_oids =
+      call_postgres([&] { return find_inheritance_children(RelationGetRelid(table), NoLock); });
+  foreach_oid(partition_oid, partition_oids) {
+    if (CheckRelationOidLockedByMe(partition_oid, AccessExclusiveLock, /*orstronger=*/false) &&
+        can_have_placement(get_relation_kind(partition_oid))) {
+      note_old_keys(OpenRelation(partition_oid, NoLock).get());
+    }
   }
 }
 
@@ -223,6 +237,7 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   if (!change.is_rewritten) check_stored_types(table, change.old_columns);
   const PlacementLabels old_labels = read_labels(table);
   PlacementLabels labels = old_labels;
+  truncate_sort_order(table, labels.order_by);
   apply_placement_options(table, change.options, labels);
   const bool was_converted = change.is_rewritten && !change.was_distributed;
   if (was_converted) {

@@ -59,6 +59,7 @@ class DdlStatement {
   };
 
   void note_created_table(Relation table);
+  void note_old_keys(Relation table);
   void inspect_new_index(Oid index_oid);
   static void inspect_altered_index(Oid index_oid);
   static void apply_change(Relation table, const TableChange& change);

@@ -36,6 +36,23 @@ std::vector<ColumnNumber> list_query_order(const CreateTableAsStmt& statement) {
   return columns;
 }
 
+void truncate_sort_order(Relation table, std::vector<ColumnNumber>& columns) {
+  const auto get_attribute = [&](ColumnNumber column) {
+    return TupleDescAttr(RelationGetDescr(table), column - 1);
+  };
+  const auto unsortable = std::ranges::find(columns, TypeId::kOpaque, [&](ColumnNumber column) {
+    return get_engine_type(get_attribute(column)->atttypid, -1).id;
+  });
+  if (unsortable == columns.end()) return;
+  call_postgres([&] {
+    ereport(NOTICE,
+            errmsg("mpp.order_by of table \"%s\" now ends before column \"%s\", whose new "
+                   "type the data nodes cannot sort",
+                   RelationGetRelationName(table), NameStr(get_attribute(*unsortable)->attname)));
+  });
+  columns.erase(unsortable, columns.end());
+}
+
 void change_sort_order(Relation table, const PlacementLabels& labels) {
   advance_order_version(table);
   write_placement_labels(table, labels);
