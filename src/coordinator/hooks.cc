@@ -38,6 +38,7 @@
 #include "coordinator/load/insert_select.h"
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/changes/time_travel.h"
@@ -301,6 +302,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   if (access == OAT_FUNCTION_EXECUTE) {
     request_function_confirmation(object_oid);
     note_function_initialization(object_oid);
+    note_random_seed(object_oid);
   }
   if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
   note_object_access(access, class_oid, object_oid, column_number);

@@ -58,7 +58,7 @@ struct Expression {
   std::string text;
   // kPostgresCall only: depends on the coordinator's catalog or session.
   bool is_coordinator_only = false;
-  // kPostgresCall only: must be evaluated exactly once per row. Implies is_coordinator_only.
+  // Must be evaluated exactly once per row. For a kFunction, see expression/value_generators.h.
   bool is_volatile = false;
   std::vector<Expression> arguments;
 

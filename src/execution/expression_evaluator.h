@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <memory>
 #include <span>
 #include <string>
@@ -47,6 +48,7 @@ struct EvaluationContext {
   // Set by the PostgresEvaluator when one row has taken very long.
   mutable std::atomic<bool> has_slow_rows = false;
   size_t max_value_bytes = get_max_value_bytes(SIZE_MAX);
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
 };
 
 // Returns whether `call`, of kind kFunction, has a kernel that gives exactly PostgreSQL's results

@@ -137,6 +137,12 @@ class PhysicalPlanner {
     return subplan;
   }
 
+  // The nodes can evaluate a volatile expression only if each row is on one of them.
+  static bool needs_gather(const Subplan& subplan, const Expression& expression) {
+    return subplan.distribution.is_partitioned() ? has_coordinator_call(expression)
+                                                 : is_coordinator_only(expression);
+  }
+
   Subplan plan_operator(FilterOperator& filter, PlanNode& node, Requirement requirement) {
     Subplan subplan = plan_node(std::move(node.children[0]), {requirement.is_order_preserved});
     // The conjuncts that the nodes can evaluate reduce the rows before the others need a gather.
@@ -145,7 +151,8 @@ class PhysicalPlanner {
     for (const std::span<Expression> part :
          {std::span(filter.filters.begin(), rest.begin()), std::span(rest)}) {
       if (part.empty()) continue;
-      if (is_coordinator_only(part[0])) exchanges_.gather_to_coordinator(subplan);
+      if (std::ranges::any_of(part, std::bind_front(needs_gather, std::cref(subplan))))
+        exchanges_.gather_to_coordinator(subplan);
       add_operator(subplan, FilterOperator{{part.begin(), part.end()}},
                    subplan.get_row_count() * estimator_.estimate_selectivity(part));
     }
@@ -154,10 +161,22 @@ class PhysicalPlanner {
 
   void add_expressions(Subplan& subplan, ProjectOperator project) {
     const double row_count = subplan.get_row_count();
+    bool is_gathered = false;
     for (const auto& [column_id, expression] : project.expressions) {
       estimator_.describe_expression(column_id, expression, row_count);
-      if (is_coordinator_only(expression)) exchanges_.gather_to_coordinator(subplan);
+      is_gathered |= needs_gather(subplan, expression);
     }
+    if (is_gathered && subplan.distribution.is_partitioned()) {
+      // Constants and copies of columns would only widen the gathered rows.
+      const auto node_part =
+          std::ranges::stable_partition(project.expressions, [](const NamedExpression& named) {
+            return has_coordinator_call(named.expression) || named.expression.arguments.empty();
+          });
+      if (!node_part.empty())
+        add_operator(subplan, ProjectOperator{{node_part.begin(), node_part.end()}}, row_count);
+      project.expressions.erase(node_part.begin(), node_part.end());
+    }
+    if (is_gathered) exchanges_.gather_to_coordinator(subplan);
     add_operator(subplan, std::move(project), row_count);
   }
 

@@ -256,6 +256,11 @@ bool is_coordinator_only(const Expression& expression) {
   });
 }
 
+bool has_coordinator_call(const Expression& expression) {
+  return has_subexpression(expression,
+                           [](const Expression& node) { return node.is_coordinator_only; });
+}
+
 void substitute_columns(Expression& expression, const ColumnDefinitions& definitions) {
   poll_interrupts();
   if (expression.kind != ExpressionKind::kColumn) {

@@ -91,7 +91,10 @@ bool has_subexpression(const Expression& expression, Predicate predicate) {
 bool reads_any(const Expression& expression, const ColumnSet& columns);
 bool reads_only(const Expression& expression, const ColumnSet& columns);
 bool is_volatile(const Expression& expression);
+// Includes volatile expressions, which a rewrite must not move to where rows may be replicated.
 bool is_coordinator_only(const Expression& expression);
+// Excludes the volatile expressions that a data node can evaluate.
+bool has_coordinator_call(const Expression& expression);
 // Replaces the references to the defined columns by their definitions.
 void substitute_columns(Expression& expression, const ColumnDefinitions& definitions);
 

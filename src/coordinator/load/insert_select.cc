@@ -8,11 +8,14 @@
 #include "coordinator/load/sequence_values.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/scan_plan.h"
+#include "coordinator/query/source_order.h"
 #include "coordinator/write/transaction_writes.h"
 #include "execution/pipeline/columns.h"
+#include "planner/plan_tree.h"
 #include "postgres/subtransaction.h"
 
 extern "C" {
@@ -68,6 +71,16 @@ PlanState* find_query_scan(PlanState* node) {
   return is_query_scan ? node : nullptr;
 }
 
+// Returns a copy of the plan's root that also emits the columns of `projection`.
+PlanNode add_output_columns(QueryPlan& plan, ProjectOperator projection) {
+  if (projection.expressions.empty()) return plan.root;
+  std::vector<ColumnId> columns = plan.root.output_columns;
+  for (const NamedExpression& named : projection.expressions) columns.push_back(named.column_id);
+  PlanStack stack(plan, plan.root, {kCoordinatorIndex});
+  stack.add_operator(std::move(projection), std::move(columns));
+  return std::move(stack.get_top());
+}
+
 class TableDestination final : public RowDestination {
  public:
   // `source` emits the table's columns.
@@ -79,14 +92,20 @@ class TableDestination final : public RowDestination {
     // The WITH query may yet insert the rows that a foreign key references.
     if (relation->trigdesc != nullptr && query_->plannedstmt->hasModifyingCTE) return false;
     sequences_.clear();
-    const std::optional<std::vector<ColumnSource>> columns = find_columns(plan, relation);
+    ProjectOperator clock_values;
+    const std::optional<std::vector<ColumnSource>> columns =
+        find_columns(plan, relation, clock_values);
+    PlanNode input = add_output_columns(plan, std::move(clock_values));
     if (columns && !sequences_.empty()) {
       numbered_columns_ = *columns;
-      PlanNode input = plan.root;
-      return input.estimated_row_count >= kMinRedistributedRowCount ||
-             remove_gather(input) == std::vector{kShardNodes};
+      PlanNode root = input;
+      if (input.estimated_row_count < kMinRedistributedRowCount &&
+          remove_gather(input) != std::vector{kShardNodes}) {
+        return false;
+      }
+      plan.root = std::move(root);
+      return true;
     }
-    PlanNode input = plan.root;
     const std::optional<std::vector<NodeIndex>> senders = remove_gather(input);
     if (!columns || !senders || senders->front() == kCoordinatorIndex ||
         (senders->front() != kShardNodes &&
@@ -192,12 +211,30 @@ class TableDestination final : public RowDestination {
     return true;
   }
 
-  std::optional<std::vector<ColumnSource>> find_columns(const QueryPlan& plan, Relation relation) {
+  // Returns nullopt unless the column is a reading of the clock, which need not follow an order.
+  [[nodiscard]] std::optional<Expression> bind_clock_column(const ColumnSchema& column) const {
+    Expr* expression =
+        list_nth_node(TargetEntry, source_->plan->targetlist, column.column_number - 1)->expr;
+    List* fields = as<CustomScan>(find_query_scan(source_)->plan)->custom_private;
+    if (!IsA(expression, FuncExpr) ||
+        find_source_order(get_field<Query>(fields, kQueryField)) != SourceOrder::kArbitrary) {
+      return std::nullopt;
+    }
+    return make_clock_generator(as<FuncExpr>(expression)->funcid);
+  }
+
+  // Adds to `clock_values` the columns that the plan must also compute.
+  std::optional<std::vector<ColumnSource>> find_columns(QueryPlan& plan, Relation relation,
+                                                        ProjectOperator& clock_values) {
     std::vector<ColumnSource> sources;
     const std::shared_ptr<const TableDescriptor> table = describe_written_table(relation);
     for (const ColumnSchema& column : table->schema.columns) {
       Expr* expression = trace_column(source_, column.column_number - 1);
       if (expression == nullptr) {
+        if (std::optional<Expression> clock = bind_clock_column(column)) {
+          sources.emplace_back(define_column(plan, std::move(*clock), clock_values.expressions));
+          continue;
+        }
         if (!add_sequence_column(column)) return std::nullopt;
         sources.emplace_back(kSequenceColumn);
         continue;
@@ -263,7 +300,7 @@ void push_down_target_list(Query* insert) {
   }
   List* moved_targets = NIL;
   foreach_node(TargetEntry, entry, insert->targetList) {
-    if (!is_volatile_expression(entry->expr)) {
+    if (call_cpp([&] { return find_side_effect(entry->expr); }) == nullptr) {
       moved_targets = lappend(moved_targets, entry);
     } else if (contain_var_clause(as_node(entry->expr))) {
       return;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "planner/plan_tree.h"
+
 namespace mpp {
 namespace {
 
@@ -13,18 +15,12 @@ uint32_t find_max_id(const PlanNode& node) {
 }
 
 bool can_run_on_nodes(const Operator& operation) {
-  bool result = true;
-  const auto check_expression = [&](const Expression& root) {
-    visit_expression(root, [&](const Expression& part) { result &= !part.is_coordinator_only; });
-  };
   if (const auto* project = std::get_if<ProjectOperator>(&operation)) {
-    for (const NamedExpression& named : project->expressions) check_expression(named.expression);
-  } else if (const auto* filter = std::get_if<FilterOperator>(&operation)) {
-    std::ranges::for_each(filter->filters, check_expression);
-  } else {
-    return false;
+    return std::ranges::none_of(project->expressions, has_coordinator_call,
+                                &NamedExpression::expression);
   }
-  return result;
+  const auto* filter = std::get_if<FilterOperator>(&operation);
+  return filter != nullptr && std::ranges::none_of(filter->filters, has_coordinator_call);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class KernelNode final : public ExpressionNode {
   KernelNode(Kernel kernel, const Expression& call, const CompilationScope& scope)
       : kernel_(std::move(kernel)),
         type_id_(call.type.id),
-        is_evaluated_per_run_(call.kind == ExpressionKind::kFunction && !call.is_volatile &&
+        is_evaluated_per_run_(call.kind == ExpressionKind::kFunction &&
                               KernelRegistry::find_entry(call)->traits.is_expensive),
         context_(scope.context),
         children_(compile_arguments(call, scope)) {}
@@ -253,14 +253,15 @@ ExpressionProperties analyze_expression(const Expression& expression) {
     if (node.kind == ExpressionKind::kInList) {
       properties.is_expensive |= node.arguments.size() > kMaxComparedListLength + 1;
     }
-    if (node.kind == ExpressionKind::kFunction || node.kind == ExpressionKind::kPostgresCall) {
+    properties.is_volatile |= node.is_volatile;
+    if ((node.kind == ExpressionKind::kFunction && !node.is_volatile) ||
+        node.kind == ExpressionKind::kPostgresCall) {
       const bool is_postgres_call = node.kind == ExpressionKind::kPostgresCall;
       const KernelEntry* entry = is_postgres_call ? nullptr : KernelRegistry::find_entry(node);
       const KernelTraits traits = entry != nullptr ? entry->traits : kExpensive;
       properties.can_raise_error |= traits.can_raise_error;
       properties.is_expensive |= traits.is_expensive;
       properties.has_postgres_call |= is_postgres_call;
-      properties.is_volatile |= node.is_volatile;
     }
   });
   std::ranges::sort(properties.columns);
@@ -305,6 +306,7 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
     case ExpressionKind::kPostgresCall:
       return std::make_unique<PostgresCallNode>(expression, scope);
     default:
+      if (expression.is_volatile) return compile_value_generator(expression, scope);
       if (expression.kind == ExpressionKind::kFunction &&
           expression.text == kZoneConversionFunction)
         return compile_zone_conversion(expression, scope);

@@ -1,6 +1,7 @@
 #include "coordinator/query/analysis/function_properties.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 
@@ -9,6 +10,7 @@
 
 extern "C" {
 #include "access/htup_details.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
@@ -16,6 +18,7 @@ extern "C" {
 #include "parser/parse_coerce.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
@@ -82,6 +85,34 @@ const char* get_setting_name(const FuncExpr& call) {
   return IsA(name, Const) && !name->constisnull ? TextDatumGetCString(name->constvalue) : "";
 }
 
+bool has_called_setseed = false;
+
+// The values that follow a seed are repeatable only within the session's process. C-style code.
+bool is_random_seed_set() {
+  return has_called_setseed || find_option("seed", false, false, ERROR)->source != PGC_S_DEFAULT;
+}
+
+// Returns whether `call` is pg_input_is_valid() with the constant name of a type that is the same,
+// and reads only forwarded settings, on every server. The node that parses an invalid name raises
+// PostgreSQL's error.
+bool validates_builtin_type(const FuncExpr& call) {
+  if (call.funcid != F_PG_INPUT_IS_VALID) return false;
+  const auto* argument = as<Const>(lsecond(call.args));
+  if (!IsA(argument, Const) || argument->constisnull) return false;
+  const std::string name = absl::AsciiStrToLower(
+      call_postgres([&] { return TextDatumGetCString(argument->constvalue); }));
+  if (name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789 ,()[]") != name.npos)
+    return false;
+  const std::string first_word = name.substr(0, name.find_first_of(" (["));
+  // The search path does not affect a key word.
+  constexpr std::string_view kKeyWords[] = {"bigint",  "boolean", "char", "character",
+                                            "decimal", "float",   "int",  "integer",
+                                            "real",    "smallint"};
+  if (name == "double precision" || std::ranges::count(kKeyWords, first_word) > 0) return true;
+  const Oid type_oid = call_postgres([&] { return TypenameGetTypid(first_word.c_str()); });
+  return type_oid == INETOID || std::ranges::count(kScalarTypeOids, type_oid) > 0;
+}
+
 BuiltinFunction get_builtin_entry(Oid function_oid) {
   static absl::flat_hash_map<Oid, BuiltinFunction> entries;
   if (!entries.contains(function_oid)) {
@@ -144,6 +175,8 @@ void FunctionProperties::add_properties(const FunctionProperties& other) {
   assigned_settings.add_settings(other.assigned_settings);
 }
 
+void note_random_seed(Oid function_oid) { has_called_setseed |= function_oid == F_SETSEED; }
+
 FunctionProperties analyze_function(Oid function_oid) {
   using enum BuiltinFunction::Kind;
   // Built-in functions that are written in SQL have no symbol; they need a snapshot and a catalog.
@@ -161,7 +194,7 @@ FunctionProperties analyze_function(Oid function_oid) {
     return properties;
   }
   properties.volatility = Volatility::kVolatile;
-  properties.is_shippable = false;
+  properties.is_shippable &= entry.kind == kRandomValue && !call_postgres(is_random_seed_set);
   if (entry.kind != kRandomValue) properties.ordered_function_oid = function_oid;
   if (entry.kind == kRandomValue || entry.kind == kClockValue) return properties;
   properties.effect = entry.kind == kSequenceValue ? Effect::kSequence : Effect::kAny;
@@ -192,6 +225,7 @@ FunctionProperties analyze_node(Node* node) {
   switch (nodeTag(node)) {
     case T_FuncExpr:
       add_setting_argument(*as<FuncExpr>(node), properties);
+      properties.is_shippable |= validates_builtin_type(*as<FuncExpr>(node));
       break;
     case T_CoerceViaIO:
       add_output_settings(*as<CoerceViaIO>(node), properties.read_settings);

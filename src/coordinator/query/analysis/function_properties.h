@@ -46,6 +46,9 @@ struct FunctionProperties {
   void add_properties(const FunctionProperties& other);
 };
 
+// Called when the executor prepares a call of `function_oid`. Does not throw.
+void note_random_seed(Oid function_oid);
+
 // Does not read the body of a user-defined function; see setting_changes.h.
 FunctionProperties analyze_function(Oid function_oid);
 // Does not examine the children of `node`.

@@ -327,6 +327,7 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
 }
 
 Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope) {
+  if (std::optional<Expression> generator = make_random_generator(function_oid)) return *generator;
   const std::string_view symbol = get_builtin_symbol(function_oid);
   if (symbol.empty() && IsA(node, FuncExpr)) {
     if (Node* body = inline_user_function(as<FuncExpr>(node))) return bind_expression(body, scope);
@@ -354,7 +355,7 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
     return argument.kind == ExpressionKind::kPostgresCall;
   };
   if (std::ranges::any_of(call.arguments, is_postgres_call) && !has_sublink(node) &&
-      !std::ranges::any_of(call.arguments, is_coordinator_only)) {
+      !std::ranges::any_of(call.arguments, has_coordinator_call)) {
     return bind_postgres_call(node, scope);
   }
   std::vector<Expression> postgres_arguments;

@@ -5,12 +5,14 @@
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "execution/expression/time_zone.h"
+#include "execution/expression/value_generators.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/time_zone_data.h"
 
 extern "C" {
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
+#include "utils/timestamp.h"
 }
 
 namespace mpp {
@@ -22,6 +24,13 @@ Expression make_zero(Type type) {
     using Stored = std::conditional_t<std::is_same_v<T, std::string_view>, std::string, T>;
     return make_constant(Stored{}, type);
   });
+}
+
+Expression make_generator(std::string_view name, Oid type_oid, std::vector<Expression> arguments) {
+  Expression call =
+      make_function(std::string(name), get_engine_type(type_oid, -1), std::move(arguments));
+  call.is_volatile = true;
+  return call;
 }
 
 }  // namespace
@@ -53,15 +62,34 @@ Expression make_postgres_call(Node* expression, std::vector<Expression> argument
                                    std::move(arguments));
   call.text = call_postgres([&] { return nodeToString(expression); });
   call.is_volatile = analyze_expression(expression).is_volatile();
-  const bool is_builtin = !call.is_volatile && can_evaluate_on_nodes(expression);
+  const bool is_builtin = can_evaluate_on_nodes(expression);
   CallRequirements requirements;
-  if (!call.is_volatile) {
-    requirements = is_builtin ? find_call_requirements(expression)
-                              : build_routines(expression, call.arguments.size());
+  if (is_builtin) {
+    requirements = find_call_requirements(expression);
+  } else if (!call.is_volatile) {
+    requirements = build_routines(expression, call.arguments.size());
   }
   call.is_coordinator_only = !is_builtin && requirements.routines.empty();
   if (!call.is_coordinator_only) call.value = serialize(requirements);
   return call;
+}
+
+std::optional<Expression> make_random_generator(Oid function_oid) {
+  const bool is_float = function_oid == F_RANDOM_;
+  if ((!is_float && function_oid != F_GEN_RANDOM_UUID && function_oid != F_UUIDV4) ||
+      !analyze_function(function_oid).is_shippable) {
+    return std::nullopt;
+  }
+  return is_float ? make_generator(kRandomFloatFunction, FLOAT8OID, {})
+                  : make_generator(kRandomUuidFunction, UUIDOID, {});
+}
+
+std::optional<Expression> make_clock_generator(Oid function_oid) {
+  if (function_oid != F_CLOCK_TIMESTAMP && function_oid != F_UUIDV7_) return std::nullopt;
+  const Expression time =
+      make_constant(int64_t{GetCurrentTimestamp()}, get_engine_type(TIMESTAMPTZOID, -1));
+  return function_oid == F_UUIDV7_ ? make_generator(kClockUuidFunction, UUIDOID, {time})
+                                   : make_generator(kClockTimeFunction, TIMESTAMPTZOID, {time});
 }
 
 Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid) {

@@ -24,6 +24,11 @@ std::vector<Expression> make_null_safe_equalities(Expression left, Expression ri
 // Returns a kPostgresCall of `expression`, in which the external parameter $N is arguments[N - 1].
 Expression make_postgres_call(Node* expression, std::vector<Expression> arguments);
 
+// Both return nullopt unless the engine generates the values of the function. Those of the clock
+// have no order among the rows.
+std::optional<Expression> make_random_generator(Oid function_oid);
+std::optional<Expression> make_clock_generator(Oid function_oid);
+
 // Returns the parameter that stands for argument `index` of a PostgreSQL call.
 Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid);
 

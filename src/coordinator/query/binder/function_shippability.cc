@@ -15,6 +15,7 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/pg_locale.h"
 #include "utils/syscache.h"
@@ -287,6 +288,7 @@ void add_time_requirements(Node* expression, CallRequirements& requirements) {
     return !IsA(node, List) && !IsA(node, CaseWhen) && contains_type(kZonedTypes, exprType(node));
   };
   const auto parses_date_or_time = [](Node* node, Index) {
+    if (IsA(node, FuncExpr)) return as<FuncExpr>(node)->funcid == F_PG_INPUT_IS_VALID;
     return IsA(node, CoerceViaIO) && contains_type(kDateTimeTypes, exprType(node));
   };
   const auto can_name_zone = [&](Node* node, Index depth) {

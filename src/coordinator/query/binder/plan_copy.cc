@@ -23,7 +23,9 @@ bool has_identical_keys(const QueryPlan& plan, std::span<const ColumnId> keys, P
   }
   for (PlanNode* node = &input; get_operator<ProjectOperator>(*node); node = &node->children[0]) {
     for (const auto& [column_id, value] : get_operator<ProjectOperator>(*node)->expressions) {
-      if (!contains(keys, column_id) || value.kind != ExpressionKind::kFunction) continue;
+      if (!contains(keys, column_id) || value.kind != ExpressionKind::kFunction ||
+          value.is_volatile)
+        continue;
       // All results of extract() for one field have the same scale.
       if (value.text.starts_with("extract_")) ambiguous_keys.erase(column_id);
       const Expression& operand = value.arguments[0];
