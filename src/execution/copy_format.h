@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "execution/expression.h"
+#include "formats/file_types.h"
 
 namespace mpp {
 
@@ -27,6 +28,10 @@ struct CopyFormat {
   bool has_byte_order_mark = true;
   // Whether a timestamp without an offset is in UTC.
   bool is_time_zone_utc = false;
+  // For another format, the fields above describe the lines that PostgreSQL receives.
+  FileFormat file_format = FileFormat::kPostgres;
+  // For a format that matches columns by name, one for each field.
+  std::vector<TargetColumn> target_columns;
 };
 
 // What a field's bytes are. Only the binary format has other forms than text.
@@ -65,6 +70,7 @@ struct CopySource {
   bool requires_stamp = false;
   // For an export to a program: none of these may exist before it runs, and one must afterwards.
   std::vector<std::string> output_paths;
+  Compression compression = Compression::kNone;
 };
 
 // Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.
@@ -74,6 +80,8 @@ struct CopyChunk {
   LineEnd line_end = LineEnd::kUnknown;
   // That of the file's stamp, or 0. An empty file with a stamp has one chunk, without bytes.
   uint64_t export_id = 0;
+  // The bytes are a packed row group of Parquet instead of lines.
+  bool is_row_group = false;
 };
 
 // Consecutive lines that PostgreSQL must parse.
@@ -102,6 +110,8 @@ struct ChunkReport {
   // The first line of an input, which may be a header, is always an entry of its own.
   std::vector<DeferredLines> deferred_lines;
   uint64_t export_id = 0;
+  // A row group has one report for each batch, and a last one without lines.
+  bool is_continued = false;
 };
 
 // Session to data node, for every chunk with converted lines, if the scan has default_columns.

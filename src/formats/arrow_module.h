@@ -2,24 +2,15 @@
 
 // The interface of pg_mpp_arrow.so. It includes no header of Arrow. Functions throw Error.
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "formats/file_types.h"
+
 namespace mpp {
-
-// The column types for which a Parquet value has another spelling than its default one.
-enum class TargetType : uint8_t { kOther, kBytea, kDouble, kInterval, kUuid };
-
-struct TargetColumn {
-  std::string name;
-  bool is_array = false;
-  // These two describe the elements of an array.
-  TargetType type = TargetType::kOther;
-  // The number of fractional digits that an integer or a constrained numeric type stores.
-  std::optional<int> scale;
-};
 
 class InputStream {
  public:
@@ -28,15 +19,79 @@ class InputStream {
   virtual size_t read_bytes(char* buffer, size_t capacity) = 0;
 };
 
-enum class Compression : uint8_t { kNone, kGzip, kZstd };
+// Bounds the memory that Arrow allocates for one reader.
+struct MemoryLimit {
+  size_t max_bytes = 0;
+  // Called with the allocated bytes whenever they change.
+  std::function<void(size_t)> report_usage;
+};
+
+// One column of a batch in Arrow's layout. It is valid until the next batch is read.
+struct ColumnView {
+  // Integers and decimals are signed. A column of kind kOther can only be read as text.
+  enum class Kind : uint8_t {
+    kOther,
+    kBool,
+    kInteger,
+    kDecimal,
+    kFloat,
+    kDate,
+    kTimestamp,
+    kString
+  };
+
+  Kind kind = Kind::kOther;
+  // Of one value.
+  int byte_count = 0;
+  // The fractional digits of a decimal, or of a timestamp's seconds.
+  int scale = 0;
+  bool is_utc = false;
+  // One bit for each row, or null if no row is NULL.
+  const uint8_t* validity = nullptr;
+  // Bits for kBool, and 32-bit offsets into `string_bytes` for kString.
+  const uint8_t* values = nullptr;
+  const char* string_bytes = nullptr;
+};
+
+// Decodes one row group. Column indexes are those of the target columns; texts are in UTF-8.
+class RowGroupReader {
+ public:
+  virtual ~RowGroupReader() = default;
+  // Returns the row count of the next batch, to which the other methods refer, or 0 at the end.
+  virtual uint32_t read_batch() = 0;
+  [[nodiscard]] virtual ColumnView get_view(size_t column_index) const = 0;
+  // Appends the text for the target's input function. Returns false for NULL.
+  virtual bool append_value(size_t column_index, uint32_t row_index, std::string& output) const = 0;
+  // Appends a line of COPY's text format.
+  virtual void append_line(uint32_t row_index, std::string& output) const = 0;
+};
+
+class ParquetFile {
+ public:
+  virtual ~ParquetFile() = default;
+  [[nodiscard]] virtual int get_row_group_count() const = 0;
+  [[nodiscard]] virtual uint64_t get_row_count(int row_group_index) const = 0;
+  // Returns the argument for open_packed_row_group(): the row group's metadata and the target
+  // columns' compressed pages. Returns nullopt if those exceed `max_bytes`.
+  virtual std::optional<std::string> pack_row_group(int row_group_index, size_t max_bytes) = 0;
+  // The file must outlive the reader.
+  virtual std::unique_ptr<RowGroupReader> read_row_group(int row_group_index) = 0;
+};
 
 struct ArrowModule {
-  // The reader returns the decompressed bytes. Precondition: `compression` is not kNone.
-  std::unique_ptr<InputStream> (*open_compressed_file)(const std::string& path,
-                                                       Compression compression);
-  // The reader returns one line of COPY's text format for each row, in UTF-8.
-  std::unique_ptr<InputStream> (*open_parquet_file)(const std::string& path,
-                                                    const std::vector<TargetColumn>& columns);
+  // The stream returns the decompressed bytes of `input`. `path` is for error messages.
+  // Precondition: `compression` is not kNone.
+  std::unique_ptr<InputStream> (*decompress_stream)(std::unique_ptr<InputStream> input,
+                                                    Compression compression,
+                                                    const std::string& path);
+  // Takes ownership of `descriptor`.
+  std::unique_ptr<ParquetFile> (*open_parquet_file)(int descriptor, const std::string& path,
+                                                    const std::vector<TargetColumn>& columns,
+                                                    MemoryLimit limit);
+  // The result has that one row group.
+  std::unique_ptr<ParquetFile> (*open_packed_row_group)(std::string bytes,
+                                                        const std::vector<TargetColumn>& columns,
+                                                        MemoryLimit limit);
 };
 
 }  // namespace mpp

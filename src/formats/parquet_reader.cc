@@ -2,23 +2,23 @@
 
 #include <absl/strings/match.h>
 #include <arrow/io/file.h>
-#include <arrow/memory_pool.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "formats/arrow_status.h"
+#include "formats/limited_memory_pool.h"
+#include "formats/packed_row_group.h"
 #include "formats/value_formatter.h"
 
 namespace mpp {
 namespace {
 
-constexpr int64_t kRowsPerBatch = 1024;
-constexpr size_t kMinBufferBytes = 64 << 10;
+constexpr int64_t kMaxBatchRowCount = 4096;
+constexpr int64_t kBatchBytes = 1 << 20;
 
 // Escapes the end of `line`, from `offset` on, for COPY's text format.
 void escape_field(std::string& line, size_t offset) {
@@ -36,57 +36,192 @@ void escape_field(std::string& line, size_t offset) {
   }
 }
 
-class ParquetReader final : public InputStream {
- public:
-  ParquetReader(std::string path, const std::vector<TargetColumn>& columns)
-      : path_(std::move(path)) {
-    open_file();
-    std::vector<int> leaf_indexes;
-    for (const TargetColumn& target : columns) {
-      const parquet::arrow::SchemaField& field = find_field(target.name);
-      Column& column = columns_.emplace_back(Column{target, field.field->name()});
-      add_leaves(field, column, leaf_indexes);
+struct RowRange {
+  int64_t offset;
+  int64_t count;
+};
+
+struct Column {
+  TargetColumn target;
+  std::string field_name;
+  bool has_int96 = false;
+};
+
+ColumnView describe_type(const arrow::DataType& type, bool has_int96) {
+  using Kind = ColumnView::Kind;
+  const int byte_count = type.byte_width();
+  if (arrow::is_signed_integer(type.id())) return {Kind::kInteger, byte_count};
+  switch (type.id()) {
+    case arrow::Type::BOOL:
+      return {Kind::kBool};
+    case arrow::Type::FLOAT:
+    case arrow::Type::DOUBLE:
+      return {Kind::kFloat, byte_count};
+    case arrow::Type::DECIMAL32:
+    case arrow::Type::DECIMAL64:
+    case arrow::Type::DECIMAL128:
+      return {Kind::kDecimal, byte_count, static_cast<const arrow::DecimalType&>(type).scale()};
+    case arrow::Type::DATE32:
+      return {Kind::kDate, byte_count};
+    case arrow::Type::TIMESTAMP: {
+      const auto& timestamp = static_cast<const arrow::TimestampType&>(type);
+      return {Kind::kTimestamp, byte_count, 3 * timestamp.unit(),
+              has_int96 || !timestamp.timezone().empty()};
     }
-    std::vector<int> row_group_indexes(file_->num_row_groups());
-    std::iota(row_group_indexes.begin(), row_group_indexes.end(), 0);
-    batches_ =
-        get_result_value(file_->GetRecordBatchReader(row_group_indexes, leaf_indexes), path_);
+    case arrow::Type::STRING:
+      return {Kind::kString};
+    default:
+      return {};
+  }
+}
+
+class ArrowRowGroupReader final : public RowGroupReader {
+ public:
+  // `rows` has the number of rows that precede the row group in its file, and that of its own.
+  ArrowRowGroupReader(const std::string& path, const std::vector<Column>& columns,
+                      std::unique_ptr<arrow::RecordBatchReader> batches, RowRange rows)
+      : path_(path),
+        columns_(columns),
+        batches_(std::move(batches)),
+        row_offset_(rows.offset),
+        end_offset_(rows.offset + rows.count) {}
+
+  uint32_t read_batch() override {
+    if (!values_.empty()) row_offset_ += values_[0]->length();
+    values_.clear();
+    const auto batch = get_result_value(batches_->Next(), path_);
+    const int64_t row_count = batch ? batch->num_rows() : 0;
+    if (row_count == 0 ? row_offset_ != end_offset_ : row_offset_ + row_count > end_offset_) {
+      throw_error(sqlstate::kBadCopyFileFormat,
+                  "a row group of file \"{}\" does not end at row {}, as the footer says", path_,
+                  end_offset_);
+    }
+    if (row_count == 0) return 0;
+    check_status(batch->Validate(), path_);
+    for (const Column& column : columns_) {
+      values_.push_back(batch->GetColumnByName(column.field_name));
+      // The codes of a damaged file can lie outside the dictionary.
+      if (values_.back()->type_id() == arrow::Type::DICTIONARY)
+        check_status(values_.back()->ValidateFull(), path_);
+    }
+    return row_count;
   }
 
-  size_t read_bytes(char* buffer, size_t capacity) override {
-    if (offset_ == lines_.size()) {
-      lines_.clear();
-      offset_ = 0;
-      while (lines_.size() < kMinBufferBytes && has_next_row()) append_line();
+  [[nodiscard]] ColumnView get_view(size_t column_index) const override {
+    const arrow::ArrayData& data = *values_[column_index]->data();
+    ColumnView view = describe_type(*data.type, columns_[column_index].has_int96);
+    if (view.kind == ColumnView::Kind::kOther || data.offset != 0) return {};
+    if (data.GetNullCount() > 0) view.validity = data.GetValues<uint8_t>(0);
+    view.values = data.GetValues<uint8_t>(1);
+    if (view.kind == ColumnView::Kind::kString) view.string_bytes = data.GetValues<char>(2);
+    return view;
+  }
+
+  bool append_value(size_t column_index, uint32_t row_index, std::string& output) const override {
+    const Column& column = columns_[column_index];
+    try {
+      return append_value_text(*values_[column_index], row_index, column.target, column.has_int96,
+                               output);
+    } catch (const Error& error) {
+      throw_error(error.get_info().sqlstate, "file \"{}\", row {}, column \"{}\": {}", path_,
+                  row_offset_ + row_index + 1, column.field_name, error.what());
     }
-    const size_t byte_count = lines_.copy(buffer, capacity, offset_);
-    offset_ += byte_count;
-    return byte_count;
+  }
+
+  void append_line(uint32_t row_index, std::string& output) const override {
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      const size_t offset = output.size();
+      if (append_value(index, row_index, output)) {
+        escape_field(output, offset);
+      } else {
+        output += "\\N";
+      }
+      output += index + 1 == columns_.size() ? '\n' : '\t';
+    }
   }
 
  private:
-  struct Column {
-    TargetColumn target;
-    std::string field_name;
-    bool has_int96 = false;
-    // Of the current batch.
-    std::shared_ptr<arrow::Array> values;
-  };
+  const std::string& path_;
+  const std::vector<Column>& columns_;
+  const std::unique_ptr<arrow::RecordBatchReader> batches_;
+  // The rows of the file before the current batch, and before the next row group.
+  int64_t row_offset_;
+  const int64_t end_offset_;
+  arrow::ArrayVector values_;
+};
 
-  void open_file() {
-    arrow::MemoryPool* pool = arrow::system_memory_pool();
-    parquet::ReaderProperties file_properties(pool);
-    file_properties.enable_buffered_stream();
+class ArrowParquetFile final : public ParquetFile {
+ public:
+  ArrowParquetFile(int descriptor, std::string path, const std::vector<TargetColumn>& columns,
+                   MemoryLimit limit)
+      : pool_(std::move(limit)), path_(std::move(path)) {
+    input_ = get_result_value(arrow::io::ReadableFile::Open(descriptor, &pool_), path_);
+    parquet::ReaderProperties properties(&pool_);
+    properties.enable_buffered_stream();
+    open_file(properties, nullptr, columns, 0);
+    if (row_offsets_.back() == metadata_->num_rows()) return;
+    throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has {} rows, but its footer says {}",
+                path_, row_offsets_.back(), metadata_->num_rows());
+  }
+
+  ArrowParquetFile(UnpackedRowGroup row_group, const std::vector<TargetColumn>& columns,
+                   MemoryLimit limit)
+      : pool_(std::move(limit)), path_(row_group.path), input_(row_group.input) {
+    open_file(parquet::ReaderProperties(&pool_), row_group.metadata, columns, row_group.row_offset);
+  }
+
+  [[nodiscard]] int get_row_group_count() const override { return metadata_->num_row_groups(); }
+  [[nodiscard]] uint64_t get_row_count(int index) const override {
+    return row_offsets_[index + 1] - row_offsets_[index];
+  }
+
+  std::optional<std::string> pack_row_group(int index, size_t max_bytes) override {
+    return call_parquet(path_, [&] {
+      const auto ranges = get_result_value(
+          file_->parquet_reader()->GetReadRanges({index}, leaf_indexes_, 0, INT64_MAX), path_);
+      return pack_file_ranges(path_, row_offsets_[index], *metadata_->Subset({index}), *input_,
+                              ranges, max_bytes);
+    });
+  }
+
+  std::unique_ptr<RowGroupReader> read_row_group(int index) override {
+    const RowRange rows{row_offsets_[index], row_offsets_[index + 1] - row_offsets_[index]};
+    const int64_t row_bytes =
+        metadata_->RowGroup(index)->total_byte_size() / std::max<int64_t>(rows.count, 1);
+    file_->set_batch_size(
+        std::clamp<int64_t>(kBatchBytes / std::max<int64_t>(row_bytes, 1), 1, kMaxBatchRowCount));
+    return std::make_unique<ArrowRowGroupReader>(
+        path_, columns_,
+        get_result_value(file_->GetRecordBatchReader({index}, leaf_indexes_), path_), rows);
+  }
+
+ private:
+  void open_file(parquet::ReaderProperties file_properties,
+                 std::shared_ptr<parquet::FileMetaData> metadata,
+                 const std::vector<TargetColumn>& columns, int64_t row_offset) {
     file_properties.set_page_checksum_verification(true);
     parquet::ArrowReaderProperties properties(/*use_threads=*/false);
     properties.set_pre_buffer(false);
-    properties.set_batch_size(kRowsPerBatch);
     // Nanoseconds overflow outside the years 1677 to 2262.
     properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
     parquet::arrow::FileReaderBuilder builder;
-    const auto input = get_result_value(arrow::io::ReadableFile::Open(path_, pool), path_);
-    check_status(builder.Open(input, file_properties), path_);
-    file_ = get_result_value(builder.memory_pool(pool)->properties(properties)->Build(), path_);
+    check_status(builder.Open(input_, file_properties, std::move(metadata)), path_);
+    file_ = get_result_value(builder.memory_pool(&pool_)->properties(properties)->Build(), path_);
+    metadata_ = file_->parquet_reader()->metadata();
+    for (const TargetColumn& target : columns) {
+      const parquet::arrow::SchemaField& field = find_field(target.name);
+      add_leaves(field, columns_.emplace_back(Column{target, field.field->name()}), leaf_indexes_);
+    }
+    // Two target columns whose names differ in case can match one field.
+    std::ranges::sort(leaf_indexes_);
+    leaf_indexes_.erase(std::ranges::unique(leaf_indexes_).begin(), leaf_indexes_.end());
+    row_offsets_ = {row_offset};
+    for (int index = 0; index < metadata_->num_row_groups(); ++index) {
+      const int64_t row_count = metadata_->RowGroup(index)->num_rows();
+      if (row_count < 0 || __builtin_add_overflow(row_offset, row_count, &row_offset))
+        check_status(arrow::Status::Invalid("a row group has ", row_count, " rows"), path_);
+      row_offsets_.push_back(row_offset);
+    }
   }
 
   // Prefers the exact name to one that differs in case.
@@ -118,60 +253,30 @@ class ParquetReader final : public InputStream {
                         parquet::Type::INT96;
   }
 
-  bool has_next_row() {
-    while (row_index_ == batch_row_count_) {
-      const auto batch = get_result_value(batches_->Next(), path_);
-      if (!batch) {
-        const int64_t expected_count = file_->parquet_reader()->metadata()->num_rows();
-        if (row_number_ == expected_count) return false;
-        throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has {} rows, but its footer says {}",
-                    path_, row_number_, expected_count);
-      }
-      check_status(batch->Validate(), path_);
-      for (Column& column : columns_) column.values = batch->GetColumnByName(column.field_name);
-      row_index_ = 0;
-      batch_row_count_ = batch->num_rows();
-    }
-    return true;
-  }
-
-  void append_line() {
-    ++row_number_;
-    for (const Column& column : columns_) {
-      const size_t offset = lines_.size();
-      try {
-        if (append_value_text(*column.values, row_index_, column.target, column.has_int96,
-                              lines_)) {
-          escape_field(lines_, offset);
-        } else {
-          lines_ += "\\N";
-        }
-      } catch (const Error& error) {
-        throw_error(error.get_info().sqlstate, "file \"{}\", row {}, column \"{}\": {}", path_,
-                    row_number_, column.field_name, error.what());
-      }
-      lines_ += &column == &columns_.back() ? '\n' : '\t';
-    }
-    ++row_index_;
-  }
-
-  std::string path_;
+  LimitedMemoryPool pool_;
+  const std::string path_;
+  std::shared_ptr<arrow::io::RandomAccessFile> input_;
   std::unique_ptr<parquet::arrow::FileReader> file_;
-  std::unique_ptr<arrow::RecordBatchReader> batches_;
+  std::shared_ptr<parquet::FileMetaData> metadata_;
   std::vector<Column> columns_;
-  int64_t batch_row_count_ = 0;
-  int64_t row_index_ = 0;
-  // Within the file, from 1.
-  int64_t row_number_ = 0;
-  std::string lines_;
-  size_t offset_ = 0;
+  std::vector<int> leaf_indexes_;
+  // The rows before each row group, and before the end.
+  std::vector<int64_t> row_offsets_;
 };
 
 }  // namespace
 
-std::unique_ptr<InputStream> open_parquet_file(const std::string& path,
-                                               const std::vector<TargetColumn>& columns) {
-  return std::make_unique<ParquetReader>(path, columns);
+std::unique_ptr<ParquetFile> open_parquet_file(int descriptor, const std::string& path,
+                                               const std::vector<TargetColumn>& columns,
+                                               MemoryLimit limit) {
+  return std::make_unique<ArrowParquetFile>(descriptor, path, columns, std::move(limit));
+}
+
+std::unique_ptr<ParquetFile> open_packed_row_group(std::string bytes,
+                                                   const std::vector<TargetColumn>& columns,
+                                                   MemoryLimit limit) {
+  return std::make_unique<ArrowParquetFile>(unpack_row_group(std::move(bytes)), columns,
+                                            std::move(limit));
 }
 
 }  // namespace mpp

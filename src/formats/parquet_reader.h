@@ -5,7 +5,11 @@
 namespace mpp {
 
 // See ArrowModule.
-std::unique_ptr<InputStream> open_parquet_file(const std::string& path,
-                                               const std::vector<TargetColumn>& columns);
+std::unique_ptr<ParquetFile> open_parquet_file(int descriptor, const std::string& path,
+                                               const std::vector<TargetColumn>& columns,
+                                               MemoryLimit limit);
+std::unique_ptr<ParquetFile> open_packed_row_group(std::string bytes,
+                                                   const std::vector<TargetColumn>& columns,
+                                                   MemoryLimit limit);
 
 }  // namespace mpp

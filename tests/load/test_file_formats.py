@@ -1,10 +1,8 @@
 """COPY FROM with Parquet files, compressed files and globs."""
 
 import gzip
-import tempfile
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
-from pathlib import Path
 
 import duckdb
 import psycopg
@@ -38,14 +36,6 @@ COLUMNS = [
 ]
 
 
-@pytest.fixture
-def directory():
-    """Unlike tmp_path, it is readable for servers that run as another user."""
-    with tempfile.TemporaryDirectory() as name:
-        Path(name).chmod(0o755)
-        yield Path(name)
-
-
 def load_rows(connection, path, options="FORMAT parquet"):
     connection.execute(f"COPY t FROM '{path}' ({options})")
     return connection.execute("SELECT * FROM t ORDER BY 1").fetchall()
@@ -74,6 +64,7 @@ def test_values_from_pyarrow(connection, directory, options, chunk_size):
     definitions = ", ".join(f"c{index} {column[0]}" for index, column in enumerate(COLUMNS))
     connection.execute(f"CREATE TABLE t ({definitions})")
     connection.execute(f"SET mpp.copy_chunk_size = '{chunk_size}'; SET timezone = 'Asia/Tokyo'")
+    connection.execute("SET array_nulls = off")
     expected_rows = list(zip(*([*values, None] for _, _, values in COLUMNS), strict=True))
     assert load_rows(connection, directory / "f") == expected_rows
 
@@ -128,7 +119,7 @@ def test_parquet_glob_and_errors(connection, directory):
     assert "no file matches" in get_load_error(connection, directory / "*.csv")
     assert "not a regular file" in get_load_error(connection, directory / "*")
     assert '"header" with FORMAT' in get_load_error(connection, path, "FORMAT parquet, HEADER")
-    assert "on the coordinator" in get_load_error(connection, path, "FORMAT parquet, ON_NODES")
+    assert "does not support s3:// URLs" in get_load_error(connection, "s3://bucket/f")
 
 
 def test_csv_files_with_different_conventions(connection, directory):
@@ -179,3 +170,33 @@ def test_glob_needs_the_file_privilege(connection, directory):
     connection.execute("SET ROLE pg_write_all_data")
     with pytest.raises(psycopg.errors.InsufficientPrivilege, match="pg_read_server_files"):
         load_rows(connection, directory / "*")
+
+
+def test_client_only_encoding_is_refused(connection, directory):
+    connection.execute("CREATE TABLE t (name text)")
+    (directory / "f").write_bytes("表".encode("sjis"))
+    assert "the encoding SJIS" in get_load_error(connection, directory / "*", "ENCODING sjis")
+
+
+def test_files_on_the_nodes(connection, directory):
+    connection.execute("CREATE TABLE t (id int)")
+    for index in range(3):
+        ids = pa.array(range(index * 10000), pa.int32())
+        pq.write_table(pa.table({"id": ids}), directory / str(index), row_group_size=3000)
+        (directory / f"{index}.gz").write_bytes(gzip.compress(b"-1\n" * index))
+    load_rows(connection, directory / "{node_index}", "FORMAT parquet, ON_NODES")
+    rows = load_rows(connection, directory / "{node_index}.gz", "ON_NODES")
+    assert [row[0] for row in rows] == sorted([-1, -1, -1, *range(10000), *range(20000)])
+
+
+def test_expansion_is_limited(start_cluster, directory):
+    connection = start_cluster(1, {"mpp.memory_limit": "128MB"}).connect()
+    connection.execute("CREATE TABLE t (name text)")
+    (directory / "f.gz").write_bytes(gzip.compress(b"a" * 2**20) * 2000)
+    assert "longer than 67108864 bytes" in get_load_error(
+        connection, directory / "f.gz", "FORMAT text"
+    )
+    pq.write_table(pa.table({"name": ["a" * 2**27]}), directory / "f", compression="zstd")
+    for chunk_size in ("16B", "1MB"):
+        connection.execute(f"SET mpp.copy_chunk_size = '{chunk_size}'")
+        assert "needs more than 67108864 bytes" in get_load_error(connection, directory / "f")

@@ -168,9 +168,39 @@ std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState sta
   return sources;
 }
 
+TargetColumn describe_target(Form_pg_attribute attribute) {
+  TargetColumn column{NameStr(attribute->attname)};
+  int32 modifier = attribute->atttypmod;
+  const Oid type_oid = call_postgres([&] {
+    const Oid base_oid = getBaseTypeAndTypmod(attribute->atttypid, &modifier);
+    column.is_array = type_is_array(base_oid);
+    return column.is_array ? getBaseTypeAndTypmod(get_element_type(base_oid), &modifier) : base_oid;
+  });
+  if (type_oid == BYTEAOID) column.type = TargetType::kBytea;
+  if (type_oid == FLOAT8OID) column.type = TargetType::kDouble;
+  if (type_oid == INTERVALOID) column.type = TargetType::kInterval;
+  if (type_oid == UUIDOID) column.type = TargetType::kUuid;
+  if (type_oid == INT2OID || type_oid == INT4OID || type_oid == INT8OID) column.scale = 0;
+  // The scale is a signed number of 11 bits.
+  if (type_oid == NUMERICOID && modifier >= VARHDRSZ)
+    column.scale = (((modifier - VARHDRSZ) & 0x7FF) ^ 0x400) - 0x400;
+  return column;
+}
+
+std::vector<TargetColumn> describe_targets(CopyFromState state, FileFormat file_format) {
+  std::vector<TargetColumn> columns;
+  if (file_format == FileFormat::kPostgres) return columns;
+  foreach_int(number, state->attnumlist) {
+    columns.push_back(describe_target(TupleDescAttr(RelationGetDescr(state->rel), number - 1)));
+  }
+  if (columns.empty())
+    throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires at least one column");
+  return columns;
+}
+
 }  // namespace
 
-CopyFormat describe_copy_format(CopyFromState state) {
+CopyFormat describe_copy_format(CopyFromState state, FileFormat file_format) {
   const CopyFormatOptions& options = state->opts;
   long utc_offset = 0;
   return {
@@ -182,8 +212,10 @@ CopyFormat describe_copy_format(CopyFromState state) {
       .escape = options.csv_mode ? options.escape[0] : '"',
       .null_text = options.null_print,
       .is_utf8 = is_utf8_input(state) && GetDatabaseEncoding() == PG_UTF8,
-      .has_byte_order_mark = may_have_byte_order_mark(state),
-      .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0};
+      .has_byte_order_mark = file_format != FileFormat::kParquet && may_have_byte_order_mark(state),
+      .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0,
+      .file_format = file_format,
+      .target_columns = describe_targets(state, file_format)};
 }
 
 bool may_have_byte_order_mark(CopyFromState state) {
@@ -191,8 +223,9 @@ bool may_have_byte_order_mark(CopyFromState state) {
   return !state->opts.binary && is_utf8_input(state) && !has_dump_settings();
 }
 
-std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
-                                   uint32_t chunk_bytes, std::optional<uint32_t> parser_count) {
+std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format,
+                                   std::vector<CopySource> sources, uint32_t chunk_bytes,
+                                   std::optional<uint32_t> parser_count) {
   const bool reads_on_nodes = !sources.empty();
   const std::vector<NodeIndex> source_nodes = list_source_nodes(sources);
   // A byte of a multibyte character can look like a backslash or a quote in these encodings.
@@ -204,9 +237,8 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
                 "", "Convert the input to UTF8, for example with a PROGRAM that runs iconv.");
   }
   QueryPlan plan;
-  CopyScanOperator scan{.format = describe_copy_format(state),
-                        .sources = std::move(sources),
-                        .chunk_bytes = chunk_bytes};
+  CopyScanOperator scan{
+      .format = format, .sources = std::move(sources), .chunk_bytes = chunk_bytes};
   std::optional<std::vector<ColumnSource>> columns;
   if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
       state->opts.default_print == nullptr && !state->opts.convert_selectively) {

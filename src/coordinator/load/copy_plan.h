@@ -12,12 +12,13 @@ namespace mpp {
 // Returns whether the input is UTF-8 text, which may start with a byte order mark.
 bool may_have_byte_order_mark(CopyFromState state);
 
-CopyFormat describe_copy_format(CopyFromState state);
+CopyFormat describe_copy_format(CopyFromState state, FileFormat file_format);
 
 // Returns a plan whose leaf is a CopyScanOperator, or nullopt if PostgreSQL must parse every line.
 // A statement with `sources` always has a plan, since only the nodes can read them. `parser_count`
 // limits the number of nodes that parse the session's input.
-std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
-                                   uint32_t chunk_bytes, std::optional<uint32_t> parser_count);
+std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format,
+                                   std::vector<CopySource> sources, uint32_t chunk_bytes,
+                                   std::optional<uint32_t> parser_count);
 
 }  // namespace mpp

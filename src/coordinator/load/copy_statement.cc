@@ -33,6 +33,7 @@ extern "C" {
 #include "parser/parse_relation.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
+#include "utils/array.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/rls.h"
@@ -54,8 +55,9 @@ CopyFeeder* current_feeder;
 class CopyFeeder {
  public:
   // `sources` is empty and `files` is null if PostgreSQL has opened the input.
-  CopyFeeder(CopyFromState state, std::vector<CopySource> sources, FileInput* files)
-      : state_(state), sources_(std::move(sources)), files_(files) {
+  CopyFeeder(CopyFromState state, CopyFormat format, std::vector<CopySource> sources,
+             FileInput* files)
+      : state_(state), format_(std::move(format)), sources_(std::move(sources)), files_(files) {
     if (sources_.empty()) input_.emplace(state, read_for_postgres, files);
     state->data_source_cb = read_for_postgres;
   }
@@ -127,16 +129,22 @@ class CopyFeeder {
 
   // Runs at PostgreSQL's first read, after its own checks and BEFORE STATEMENT triggers.
   void start_input() {
-    if (!input_ || input_->fill_string(bytes_, get_min_parallel_byte_count())) {
-      const std::optional<uint32_t> parser_count = choose_parser_count();
+    constexpr size_t kParquetCompressionRatio = 4;
+    const bool is_parquet = format_.file_format == FileFormat::kParquet;
+    const size_t min_byte_count = get_min_parallel_byte_count();
+    if (!input_ ||
+        (is_parquet ? files_->get_file_byte_count() * kParquetCompressionRatio >= min_byte_count
+                    : input_->fill_string(bytes_, min_byte_count))) {
+      const std::optional<uint32_t> parser_count =
+          is_parquet ? std::nullopt : choose_parser_count();
       if (std::optional<QueryPlan> plan =
-              plan_copy(state_, std::move(sources_), chunk_bytes, parser_count)) {
+              plan_copy(state_, format_, std::move(sources_), chunk_bytes, parser_count)) {
         parallel_copy_.emplace(state_, std::move(*plan), input_ ? &*input_ : nullptr,
-                               std::exchange(bytes_, {}));
+                               std::exchange(bytes_, {}), files_);
         return;
       }
     }
-    if (may_have_byte_order_mark(state_) && bytes_.starts_with(kByteOrderMark))
+    if (format_.has_byte_order_mark && bytes_.starts_with(kByteOrderMark))
       offset_ = kByteOrderMark.size();
   }
 
@@ -153,12 +161,14 @@ class CopyFeeder {
     offset_ += byte_count;
     if (byte_count == 0 && !parallel_copy_) byte_count = input_->read_bytes(buffer, capacity);
     // PostgreSQL adds the result to this field and publishes it as the progress.
-    state_->bytes_processed =
-        (input_ ? input_->get_byte_count() : parallel_copy_->get_byte_count()) - byte_count;
+    state_->bytes_processed = std::max(input_ ? input_->get_byte_count() : 0,
+                                       parallel_copy_ ? parallel_copy_->get_byte_count() : 0) -
+                              byte_count;
     return byte_count;
   }
 
   CopyFromState state_;
+  const CopyFormat format_;
   std::vector<CopySource> sources_;
   FileInput* files_;
   std::optional<CopyInput> input_;
@@ -252,8 +262,7 @@ void check_column_privileges(ParseState* parse_state, RTEPermissionInfo* permiss
 
 // Returns the row count, or nullopt to leave the statement to PostgreSQL.
 std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptions& node_options,
-                                      const std::optional<FileOptions>& file_options,
-                                      ParseState* parse_state) {
+                                      const FileOptions& file_options, ParseState* parse_state) {
   if (RecoveryInProgress() || !has_source_privilege(statement)) return std::nullopt;
   Relation relation = table_openrv(statement.relation, RowExclusiveLock);
   ParseNamespaceItem* table =
@@ -268,23 +277,34 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
   PreventCommandIfParallelMode("COPY FROM");
   const bool reads_on_nodes = node_options.is_on_nodes;
   if (reads_on_nodes) require_file_or_program(statement);
-  const bool has_callback = reads_on_nodes || file_options;
+  const bool has_callback = reads_on_nodes || file_options.needs_file_input;
   CopyFromState state = BeginCopyFrom(
       parse_state, relation, filter, has_callback ? nullptr : statement.filename,
       statement.is_program && !reads_on_nodes, has_callback ? supply_binary_header : nullptr,
       statement.attlist, statement.options);
+  // The arrays that these formats produce spell a missing element as NULL.
+  const bool overrides_setting = file_options.format != FileFormat::kPostgres && !Array_nulls;
+  const int nest_level = overrides_setting ? NewGUCNestLevel() : 0;
+  if (overrides_setting)
+    set_config_option("array_nulls", "on", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0,
+                      false);
   const uint64_t row_count = call_cpp([&] {
     std::vector<CopySource> sources;
     if (reads_on_nodes)
       sources =
           assign_import_sources(statement.filename, statement.is_program, node_options.input_count);
+    for (CopySource& source : sources)
+      source.compression = file_options.get_compression(source.text);
     lock_source_files(sources, ShareLock);
+    const CopyFormat format = describe_copy_format(state, file_options.format);
     std::unique_ptr<FileInput> files;
-    if (file_options) files = std::make_unique<FileInput>(state, statement.filename, *file_options);
-    const uint64_t copied_row_count = CopyFeeder(state, sources, files.get()).run_copy();
+    if (file_options.needs_file_input)
+      files = std::make_unique<FileInput>(state, statement.filename, format, file_options);
+    const uint64_t copied_row_count = CopyFeeder(state, format, sources, files.get()).run_copy();
     unlock_source_files(sources, ShareLock);
     return copied_row_count;
   });
+  if (overrides_setting) AtEOXact_GUC(true, nest_level);
   EndCopyFrom(state);
   table_close(relation, NoLock);
   return row_count;
@@ -362,8 +382,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
     NodeOptions node_options;
     List* const all_options = statement.options;
     statement.options = extract_node_options(statement, node_options);
-    const std::optional<FileOptions> file_options =
-        extract_file_options(statement, node_options.is_on_nodes);
+    const FileOptions file_options = extract_file_options(statement, node_options.is_on_nodes);
     ParseState* parse_state = make_parsestate(nullptr);
     parse_state->p_sourcetext = call.query_text;
     if (const auto row_count =
@@ -375,7 +394,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
     }
     // PostgreSQL is about to raise an error, and must in no case open the file in place of the
     // nodes.
-    if (node_options.is_on_nodes || file_options) statement.options = all_options;
+    if (node_options.is_on_nodes || !file_options.is_plain()) statement.options = all_options;
   }
   next_stage(call);
 }

@@ -1,18 +1,18 @@
 #include "coordinator/load/file_input.h"
 
-#include <dlfcn.h>
+#include <fcntl.h>
 
 #include <filesystem>
 #include <fstream>
 
-#include "coordinator/load/copy_plan.h"
+#include "coordinator/query/session_memory.h"
 #include "execution/expression_evaluator.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
 extern "C" {
-#include "catalog/pg_type.h"
-#include "utils/lsyscache.h"
+#include "commands/copyfrom_internal.h"
+#include "mb/pg_wchar.h"
 }
 
 namespace mpp {
@@ -20,22 +20,12 @@ namespace {
 
 constexpr size_t kReadBytes = 256 << 10;
 
-const ArrowModule& load_arrow_module() {
-  Dl_info extension{};
-  dladdr(&kReadBytes, &extension);
-  const auto path = std::filesystem::path(extension.dli_fname).replace_filename("pg_mpp_arrow.so");
-  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  void* function = library != nullptr ? dlsym(library, "mpp_get_arrow_module") : nullptr;
-  if (function == nullptr)
-    throw_error(sqlstate::kIoError, "could not load library \"{}\": {}", path.native(), dlerror());
-  return *reinterpret_cast<decltype(&mpp_get_arrow_module)>(function)();
-}
-
 class PlainFileReader final : public InputStream {
  public:
   explicit PlainFileReader(std::string path) : path_(std::move(path)), stream_(path_) {}
 
   size_t read_bytes(char* buffer, size_t capacity) override {
+    check_for_interrupts();
     if (!stream_.read(buffer, static_cast<std::streamsize>(capacity)) && !stream_.eof())
       throw_error(sqlstate::kIoError, "could not read file \"{}\": {}", path_,
                   std::generic_category().message(errno));
@@ -47,30 +37,23 @@ class PlainFileReader final : public InputStream {
   std::ifstream stream_;
 };
 
-TargetColumn describe_target(Form_pg_attribute attribute) {
-  TargetColumn column{NameStr(attribute->attname)};
-  int32 modifier = attribute->atttypmod;
-  const Oid type_oid = call_postgres([&] {
-    const Oid base_oid = getBaseTypeAndTypmod(attribute->atttypid, &modifier);
-    column.is_array = type_is_array(base_oid);
-    return column.is_array ? getBaseTypeAndTypmod(get_element_type(base_oid), &modifier) : base_oid;
-  });
-  if (type_oid == BYTEAOID) column.type = TargetType::kBytea;
-  if (type_oid == FLOAT8OID) column.type = TargetType::kDouble;
-  if (type_oid == INTERVALOID) column.type = TargetType::kInterval;
-  if (type_oid == UUIDOID) column.type = TargetType::kUuid;
-  if (type_oid == INT2OID || type_oid == INT4OID || type_oid == INT8OID) column.scale = 0;
-  // The scale is a signed number of 11 bits.
-  if (type_oid == NUMERICOID && modifier >= VARHDRSZ)
-    column.scale = (((modifier - VARHDRSZ) & 0x7FF) ^ 0x400) - 0x400;
-  return column;
-}
-
 }  // namespace
 
-FileInput::FileInput(CopyFromState state, const std::string& pattern, FileOptions options)
-    : state_(state), options_(options), format_(describe_copy_format(state)) {
-  for (std::string& path : list_input_files(pattern)) files_.push_back({std::move(path)});
+FileInput::FileInput(CopyFromState state, const std::string& pattern, CopyFormat format,
+                     FileOptions options)
+    : state_(state), options_(options), format_(std::move(format)) {
+  // A byte of a multibyte character can look like a backslash or a quote in these encodings.
+  if (!format_.is_binary && PG_ENCODING_IS_CLIENT_ONLY(state->file_encoding)) {
+    throw Error(
+        sqlstate::kFeatureNotSupported,
+        fmt::format("COPY from a glob or a compressed file does not support the encoding {}",
+                    pg_encoding_to_char(state->file_encoding)),
+        "", "Convert the files to UTF8, or load each one uncompressed.");
+  }
+  for (std::string& path : list_input_files(pattern)) {
+    file_byte_count_ += std::filesystem::file_size(path);
+    files_.push_back({std::move(path)});
+  }
   // The consumer removes one mark, which must not be a character of the first value.
   if (format_.has_byte_order_mark) lines_ = kByteOrderMark;
 }
@@ -80,39 +63,50 @@ size_t FileInput::read_bytes(char* buffer, size_t capacity) {
     check_for_interrupts();
     lines_.clear();
     offset_ = 0;
-    if (!reader_ && line_offsets_.size() == files_.size()) return 0;
-    if (!reader_) open_next_file();
-    if (!(options_.is_parquet ? read_parquet_rows() : read_chunk())) reader_.reset();
+    if (options_.format == FileFormat::kParquet) {
+      std::optional<CopyChunk> chunk = read_parquet_chunk(false);
+      if (!chunk) return 0;
+      lines_ = std::move(chunk->bytes);
+    } else if (!reader_ && !open_next_file()) {
+      return 0;
+    } else if (!read_chunk()) {
+      reader_.reset();
+    }
   }
   const size_t byte_count = lines_.copy(buffer, capacity, offset_);
   offset_ += byte_count;
   return byte_count;
 }
 
-void FileInput::open_next_file() {
+bool FileInput::open_next_file() {
+  if (line_offsets_.size() == files_.size()) return false;
   line_offsets_.push_back(line_count_);
-  if (options_.is_parquet) {
-    std::vector<TargetColumn> columns;
-    foreach_int(number, state_->attnumlist) {
-      columns.push_back(describe_target(TupleDescAttr(RelationGetDescr(state_->rel), number - 1)));
-    }
-    if (columns.empty())
-      throw Error(sqlstate::kFeatureNotSupported, "FORMAT parquet requires at least one column");
-    reader_ = load_arrow_module().open_parquet_file(get_path(), columns);
-    return;
+  const size_t max_bytes = get_max_value_bytes(get_memory_limit_bytes());
+  if (options_.format == FileFormat::kParquet) {
+    const int descriptor = open(get_path().c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) throw_open_error(get_path(), errno);
+    parquet_chunker_.emplace(descriptor, get_path(), format_.target_columns,
+                             get_session_memory_budget(), max_bytes);
+    return true;
   }
+  reader_ = std::make_unique<PlainFileReader>(get_path());
   const Compression compression = options_.get_compression(get_path());
-  reader_ = compression == Compression::kNone
-                ? std::make_unique<PlainFileReader>(get_path())
-                : load_arrow_module().open_compressed_file(get_path(), compression);
-  chunker_.emplace(format_, kReadBytes, get_max_value_bytes(get_memory_limit_bytes()));
+  if (compression != Compression::kNone)
+    reader_ = load_arrow_module().decompress_stream(std::move(reader_), compression, get_path());
+  chunker_.emplace(format_, kReadBytes, max_bytes, "", compression != Compression::kNone);
+  return true;
 }
 
-bool FileInput::read_parquet_rows() {
-  lines_.resize(RAW_BUF_SIZE);
-  lines_.resize(reader_->read_bytes(lines_.data(), lines_.size()));
-  line_count_ += std::ranges::count(lines_, '\n');
-  return !lines_.empty();
+std::optional<CopyChunk> FileInput::read_parquet_chunk(bool may_pack) {
+  while (parquet_chunker_ || open_next_file()) {
+    check_for_interrupts();
+    if (std::optional<CopyChunk> chunk = parquet_chunker_->read_chunk(may_pack, kReadBytes)) {
+      line_count_ = line_offsets_.back() + parquet_chunker_->get_row_count();
+      return chunk;
+    }
+    parquet_chunker_.reset();
+  }
+  return std::nullopt;
 }
 
 bool FileInput::read_chunk() {
@@ -186,7 +180,7 @@ void FileInput::describe_line(uint64_t line_number) const {
   if (next_offset == line_offsets_.begin()) return;
   const size_t index = next_offset - line_offsets_.begin() - 1;
   errcontext("file \"%s\", %s " UINT64_FORMAT, files_[index].path.c_str(),
-             options_.is_parquet ? "row" : "line",
+             options_.format == FileFormat::kParquet ? "row" : "line",
              line_number - line_offsets_[index] + files_[index].omitted_line_count);
 }
 

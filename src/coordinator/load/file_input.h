@@ -2,6 +2,7 @@
 
 #include "coordinator/load/file_options.h"
 #include "execution/load/copy_lines.h"
+#include "execution/load/parquet_chunker.h"
 
 extern "C" {
 #include "commands/copy.h"
@@ -14,16 +15,20 @@ namespace mpp {
 // PostgresError.
 class FileInput final : public InputStream {
  public:
-  FileInput(CopyFromState state, const std::string& pattern, FileOptions options);
+  FileInput(CopyFromState state, const std::string& pattern, CopyFormat format,
+            FileOptions options);
 
   size_t read_bytes(char* buffer, size_t capacity) override;
+  // For Parquet, an alternative to read_bytes(); see ParquetChunker.
+  std::optional<CopyChunk> read_parquet_chunk(bool may_pack);
+  [[nodiscard]] uint64_t get_file_byte_count() const { return file_byte_count_; }
   // Calls errcontext() with the file and the position of the input's line `line_number`.
   void describe_line(uint64_t line_number) const;
 
  private:
-  void open_next_file();
-  // These two refill `lines_`, and return false at the end of the current file.
-  bool read_parquet_rows();
+  // Returns false after the last file.
+  bool open_next_file();
+  // Refills `lines_`. Returns false at the end of the current file.
   bool read_chunk();
   void append_tuples(std::string bytes);
   void append_lines(const CopyChunk& chunk);
@@ -42,6 +47,7 @@ class FileInput final : public InputStream {
   const FileOptions options_;
   const CopyFormat format_;
   std::vector<File> files_;
+  uint64_t file_byte_count_ = 0;
   // For each opened file, the number of lines that precede it in the input.
   std::vector<uint64_t> line_offsets_;
   uint64_t line_count_ = 0;
@@ -49,6 +55,7 @@ class FileInput final : public InputStream {
   // Null between files.
   std::unique_ptr<InputStream> reader_;
   std::optional<CopyChunker> chunker_;
+  std::optional<ParquetChunker> parquet_chunker_;
   std::string lines_;
   size_t offset_ = 0;
 };

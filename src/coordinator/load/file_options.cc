@@ -22,7 +22,7 @@ bool is_glob(const char* name) {
   return strpbrk(name, "*?[") != nullptr && access(name, F_OK) != 0;
 }
 
-// C-style code, as is the next function.
+// C-style code, as are the next functions.
 Compression parse_compression(DefElem* option) {
   const char* name = defGetString(option);
   if (pg_strcasecmp(name, "none") == 0) return Compression::kNone;
@@ -30,6 +30,16 @@ Compression parse_compression(DefElem* option) {
   if (pg_strcasecmp(name, "zstd") == 0) return Compression::kZstd;
   ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
           errmsg("COMPRESSION must be gzip, zstd or none, not \"%s\"", name));
+}
+
+void refuse_url(const char* name) {
+  const size_t scheme_length =
+      strspn(name, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789");
+  if (scheme_length == 0 || !std::string_view(name + scheme_length).starts_with("://")) return;
+  // The remainder of a URL can contain credentials.
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("COPY does not support %.*s:// URLs", static_cast<int>(scheme_length), name),
+          errhint("Mount the object store as a file system, or use its client as a PROGRAM."));
 }
 
 List* make_parquet_options(List* options) {
@@ -53,13 +63,14 @@ Compression FileOptions::get_compression(std::string_view path) const {
   return absl::EndsWithIgnoreCase(path, ".zst") ? Compression::kZstd : Compression::kNone;
 }
 
-std::optional<FileOptions> extract_file_options(CopyStmt& statement, bool is_on_nodes) {
+FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
   FileOptions options;
   List* other_options = NIL;
   foreach_node(DefElem, option, statement.options) {
     const std::string_view name = option->defname;
     if (name == "format" && pg_strcasecmp(defGetString(option), "parquet") == 0) {
-      options.is_parquet = true;
+      if (options.format != FileFormat::kPostgres) errorConflictingDefElem(option, nullptr);
+      options.format = FileFormat::kParquet;
     } else if (name == "compression") {
       if (options.compression) errorConflictingDefElem(option, nullptr);
       options.compression = parse_compression(option);
@@ -67,26 +78,29 @@ std::optional<FileOptions> extract_file_options(CopyStmt& statement, bool is_on_
       other_options = lappend(other_options, option);
     }
   }
-  const bool reads_file =
-      statement.is_from && statement.filename != nullptr && !statement.is_program && !is_on_nodes;
-  if (!options.is_parquet && !options.compression) {
-    if (reads_file && (is_glob(statement.filename) ||
-                       options.get_compression(statement.filename) != Compression::kNone)) {
-      return options;
-    }
-    return std::nullopt;
-  }
-  if (!reads_file) {
+  const bool is_file = statement.filename != nullptr && !statement.is_program;
+  if (is_file) refuse_url(statement.filename);
+  const bool is_parquet = options.format == FileFormat::kParquet;
+  if ((is_parquet || options.compression) && !(is_file && statement.is_from)) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("%s requires COPY FROM a file on the coordinator",
-                   options.is_parquet ? "FORMAT parquet" : "COMPRESSION"));
+            errmsg("%s requires COPY FROM a file on the server",
+                   is_parquet ? "FORMAT parquet" : "COMPRESSION"));
   }
-  if (options.is_parquet && options.compression) {
+  if (is_parquet && options.compression) {
     ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
             errmsg("cannot specify option \"compression\" with FORMAT parquet"));
   }
-  statement.options = options.is_parquet ? make_parquet_options(other_options) : other_options;
+  if (!is_file || !statement.is_from) options.compression = Compression::kNone;
+  options.needs_file_input = is_file && statement.is_from && !is_on_nodes &&
+                             (is_parquet || is_glob(statement.filename) ||
+                              options.get_compression(statement.filename) != Compression::kNone);
+  statement.options = is_parquet ? make_parquet_options(other_options) : other_options;
   return options;
+}
+
+void throw_open_error(const std::string& path, int error_number) {
+  throw_error(get_file_sqlstate(error_number), "could not open file \"{}\" for reading: {}", path,
+              std::generic_category().message(error_number));
 }
 
 std::vector<std::string> list_input_files(const std::string& pattern) {
@@ -107,11 +121,7 @@ std::vector<std::string> list_input_files(const std::string& pattern) {
     std::ranges::sort(paths);
   }
   for (const std::string& path : paths) {
-    if (access(path.c_str(), R_OK) != 0) {
-      const int error_number = errno;
-      throw_error(get_file_sqlstate(error_number), "could not open file \"{}\" for reading: {}",
-                  path, std::generic_category().message(error_number));
-    }
+    if (access(path.c_str(), R_OK) != 0) throw_open_error(path, errno);
     if (!std::filesystem::is_regular_file(path))
       throw_error(get_file_sqlstate(EISDIR), "\"{}\" is not a regular file", path);
   }

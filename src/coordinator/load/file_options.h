@@ -2,7 +2,10 @@
 
 // The options and file names of COPY FROM that PostgreSQL does not know.
 
-#include "formats/arrow_module.h"
+#include <string_view>
+#include <vector>
+
+#include "formats/file_types.h"
 #include "postgres/server.h"
 
 extern "C" {
@@ -12,19 +15,28 @@ extern "C" {
 namespace mpp {
 
 struct FileOptions {
-  bool is_parquet = false;
+  FileFormat format = FileFormat::kPostgres;
   // Without it, the suffix of each file decides.
   std::optional<Compression> compression;
+  // Whether the session reads a file that PostgreSQL cannot.
+  bool needs_file_input = false;
 
+  // Whether PostgreSQL knows all options.
+  [[nodiscard]] bool is_plain() const {
+    return format == FileFormat::kPostgres &&
+           compression.value_or(Compression::kNone) == Compression::kNone && !needs_file_input;
+  }
   [[nodiscard]] Compression get_compression(std::string_view path) const;
 };
 
-// Returns nullopt if the statement needs no FileInput. Otherwise it sets the statement's options to
-// those with which PostgreSQL parses the bytes of a FileInput. Reports errors with ereport.
-std::optional<FileOptions> extract_file_options(CopyStmt& statement, bool is_on_nodes);
+// Sets the statement's options to those with which PostgreSQL parses the decoded lines. Reports
+// errors with ereport.
+FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes);
 
 // Returns the file named `pattern`, or else the matches of that glob in byte order. Throws Error if
 // there is no match, or if one is not a regular file.
 std::vector<std::string> list_input_files(const std::string& pattern);
+
+[[noreturn]] void throw_open_error(const std::string& path, int error_number);
 
 }  // namespace mpp

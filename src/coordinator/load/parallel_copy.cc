@@ -4,6 +4,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/write_plan.h"
+#include "execution/load/copy_parser.h"
 #include "execution/load/node_sources.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
@@ -33,7 +34,7 @@ EolType get_postgres_line_end(LineEnd line_end) {
 }  // namespace
 
 ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input,
-                           std::string prefix)
+                           std::string prefix, FileInput* files)
     : state_(state), input_(input) {
   const PlanNode& leaf = find_leaf(plan.root);
   const uint32_t scan_id = leaf.id;
@@ -43,6 +44,8 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   if (input != nullptr)
     chunker_.emplace(scan.format, scan.chunk_bytes, get_max_value_bytes(get_memory_limit_bytes()),
                      std::move(prefix));
+  if (scan.format.file_format == FileFormat::kParquet) parquet_files_ = files;
+  may_pack_ = accepts_row_groups(scan);
   if (!scan.default_columns.empty()) defaults_.emplace(state);
   const CommandId command_id = call_postgres([] { return GetCurrentCommandId(true); });
   load_.emplace(std::move(plan), command_id, GetActiveSnapshot());
@@ -128,11 +131,14 @@ bool ParallelCopy::send_chunk() {
   }
   if (!pending_payload_) {
     std::optional<CopyChunk> chunk =
-        chunker_->read_chunk(std::bind_front(&CopyInput::read_bytes, input_));
+        parquet_files_ != nullptr
+            ? parquet_files_->read_parquet_chunk(may_pack_)
+            : chunker_->read_chunk(std::bind_front(&CopyInput::read_bytes, input_));
     if (!chunk) {
       std::exchange(chunks_, nullptr)->finish();
       return true;
     }
+    chunk->sequence = sent_chunk_count_;
     pending_payload_ = encode_chunk(std::move(*chunk));
   }
   const size_t parser_count = load_->get_leaf_nodes().size();
@@ -157,9 +163,9 @@ bool ParallelCopy::receive_report() {
   check_same_export(report);
   InputPosition& position = positions_[report.source_index];
   position.early_reports.emplace(report.sequence, std::move(report));
-  while (auto entry = position.early_reports.extract(position.next_sequence)) {
-    accept_report(std::move(entry.mapped()), position);
-  }
+  auto& reports = position.early_reports;
+  while (!reports.empty() && reports.begin()->first == position.next_sequence)
+    accept_report(std::move(reports.extract(reports.begin()).mapped()), position);
   return true;
 }
 
@@ -190,14 +196,14 @@ void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
         PostgresLines{report.source_index, report.line_end, std::move(lines)});
   }
   queue_rows(report.row_count);
-  ++position.next_sequence;
+  if (!report.is_continued) ++position.next_sequence;
   position.line_count += report.line_count;
   reported_byte_count_ += report.byte_count;
   reported_row_count_ += report.row_count - report.excluded_row_count;
   excluded_row_count_ += report.excluded_row_count;
   pgstat_progress_update_param(PROGRESS_COPY_TUPLES_EXCLUDED,
                                static_cast<int64>(excluded_row_count_));
-  if (input_ == nullptr) {
+  if (input_ == nullptr || parquet_files_ != nullptr) {
     pgstat_progress_update_param(PROGRESS_COPY_BYTES_PROCESSED,
                                  static_cast<int64>(reported_byte_count_));
   }

@@ -10,7 +10,7 @@
 #include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/copy_input.h"
 #include "coordinator/load/distributed_load.h"
-#include "execution/load/copy_lines.h"
+#include "coordinator/load/file_input.h"
 
 namespace mpp {
 
@@ -19,7 +19,9 @@ namespace mpp {
 class ParallelCopy {
  public:
   // `input` is null if the nodes read the sources. `prefix` has the bytes already read from it.
-  ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input, std::string prefix);
+  // Parquet is read from `files` instead.
+  ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input, std::string prefix,
+               FileInput* files);
 
   // Returns the next lines for PostgreSQL, and sets PostgreSQL's line number to that of the first.
   // Returns an empty string after the last, when the nodes have written all other lines.
@@ -34,8 +36,8 @@ class ParallelCopy {
   struct InputPosition {
     uint64_t next_sequence = 0;
     uint64_t line_count = 0;
-    // Reports that overtook an earlier one, by sequence.
-    std::map<uint64_t, ChunkReport> early_reports;
+    // Reports that overtook an earlier one, by sequence and then in order of arrival.
+    std::multimap<uint64_t, ChunkReport> early_reports;
   };
   struct PostgresLines {
     NodeIndex source_index;
@@ -63,6 +65,9 @@ class ParallelCopy {
 
   CopyFromState state_;
   CopyInput* input_;
+  // Null unless the session reads Parquet.
+  FileInput* parquet_files_ = nullptr;
+  bool may_pack_ = false;
   std::optional<CopyChunker> chunker_;
   std::optional<DistributedLoad> load_;
   // Each is reset at its end.

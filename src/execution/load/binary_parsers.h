@@ -9,6 +9,10 @@
 
 namespace mpp::field_parsers {
 
+// Within PostgreSQL's range in every time zone, also if counted from 1970.
+inline constexpr int64_t kMinSafeTimestamp = -200'000'000'000'000'000;
+inline constexpr int64_t kMaxSafeTimestamp = 9'000'000'000'000'000'000;
+
 template <typename T>
 T load_big_endian(const char* bytes) {
   return boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(
@@ -42,12 +46,10 @@ inline bool receive_time(std::string_view bytes, int32_t modifier, int64_t& valu
 }
 
 inline bool receive_timestamp(std::string_view bytes, int32_t modifier, int64_t& value) {
-  // Within PostgreSQL's range in every time zone.
-  constexpr int64_t kMinTimestamp = -200'000'000'000'000'000;
-  constexpr int64_t kMaxTimestamp = 9'000'000'000'000'000'000;
   if (!receive_number<int64_t>(bytes, value)) return false;
   return value == INT64_MIN || value == INT64_MAX ||
-         (value >= kMinTimestamp && value <= kMaxTimestamp && has_time_precision(value, modifier));
+         (value >= kMinSafeTimestamp && value <= kMaxSafeTimestamp &&
+          has_time_precision(value, modifier));
 }
 
 // Precondition: the type has no modifier.

@@ -11,14 +11,17 @@ namespace {
 
 // Bytes for a chunk's trailer and the stream's, and for the tokenizer's padding.
 constexpr size_t kSpareCapacity = 256;
+constexpr char kLimitDetail[] =
+    "The limit is half of mpp.memory_limit, at least 64 MB and at most 1 GB.";
 constexpr std::string_view kEndMarker = "\\.";
 
 struct ChunkTrailer {
-  static constexpr size_t kFixedFieldCount = 2;
+  static constexpr size_t kFixedFieldCount = 3;
   uint64_t sequence;
   LineEnd line_end;
+  bool is_row_group;
 };
-constexpr size_t kChunkTrailerBytes = sizeof(uint64_t) + sizeof(LineEnd);
+constexpr size_t kChunkTrailerBytes = sizeof(uint64_t) + sizeof(LineEnd) + sizeof(bool);
 
 std::string_view get_line_break(LineEnd line_end) {
   if (line_end == LineEnd::kCarriageReturnNewline) return "\r\n";
@@ -38,7 +41,7 @@ bool ends_with_escape(std::string_view bytes) {
 }  // namespace
 
 std::string encode_chunk(CopyChunk chunk) {
-  ByteWriter(chunk.bytes).write(ChunkTrailer{chunk.sequence, chunk.line_end});
+  ByteWriter(chunk.bytes).write(ChunkTrailer{chunk.sequence, chunk.line_end, chunk.is_row_group});
   return std::move(chunk.bytes);
 }
 
@@ -46,7 +49,7 @@ CopyChunk decode_chunk(std::string payload) {
   const size_t byte_count = payload.size() - std::min(payload.size(), kChunkTrailerBytes);
   const auto trailer = deserialize<ChunkTrailer>(std::string_view(payload).substr(byte_count));
   payload.resize(byte_count);
-  return {std::move(payload), trailer.sequence, trailer.line_end};
+  return {std::move(payload), trailer.sequence, trailer.line_end, 0, trailer.is_row_group};
 }
 
 LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEnd line_end) {
@@ -78,10 +81,11 @@ LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEn
 }
 
 CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field_bytes,
-                         std::string prefix)
+                         std::string prefix, bool limits_lines)
     : format_(std::move(format)),
       chunk_bytes_(std::max(chunk_bytes, kByteOrderMark.size())),
       max_field_bytes_(max_field_bytes),
+      limits_lines_(limits_lines),
       buffer_(std::move(prefix)) {}
 
 std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
@@ -108,6 +112,12 @@ void CopyChunker::check_incomplete_line() const {
     throw Error(sqlstate::kProgramLimitExceeded, "a line of the COPY input is longer than 1 GB", "",
                 hint);
   }
+  if (limits_lines_ && buffer_.size() > max_field_bytes_) {
+    throw Error(sqlstate::kProgramLimitExceeded,
+                fmt::format("a line of the compressed COPY input is longer than {} bytes",
+                            max_field_bytes_),
+                kLimitDetail, hint);
+  }
   if (!format_.is_csv || buffer_.size() <= max_field_bytes_) return;
   size_t field_start = 0;
   bool is_quoted = false;
@@ -124,7 +134,7 @@ void CopyChunker::check_incomplete_line() const {
   throw Error(
       sqlstate::kOutOfMemory,
       fmt::format("a quoted field of the COPY input is longer than {} bytes", max_field_bytes_),
-      "The limit is half of mpp.memory_limit, at least 64 MB and at most 1 GB.", hint);
+      kLimitDetail, hint);
 }
 
 void CopyChunker::fill_buffer(ReadFunction read, size_t byte_count) {

@@ -61,9 +61,10 @@ class CopyChunker {
   // Fills a buffer of the given capacity; returns the byte count, or 0 at the end of the input.
   using ReadFunction = absl::FunctionRef<size_t(char*, size_t)>;
 
-  // `prefix` holds the bytes that were already read from the input.
+  // `prefix` holds the bytes that were already read from the input. With `limits_lines`,
+  // `max_field_bytes` also bounds a line, which a small compressed file can expand to.
   CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field_bytes,
-              std::string prefix = {});
+              std::string prefix = {}, bool limits_lines = false);
 
   // Returns nullopt after the last chunk. Throws Error for a line of more than 1 GB, for a quoted
   // CSV field of more than `max_field_bytes`, and for a bad binary header.
@@ -84,6 +85,7 @@ class CopyChunker {
   CopyFormat format_;
   size_t chunk_bytes_;
   size_t max_field_bytes_;
+  bool limits_lines_;
   // Starts at the beginning of a line.
   std::string buffer_;
   uint64_t sequence_ = 0;

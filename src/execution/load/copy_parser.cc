@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/load/binary_parsers.h"
+#include "execution/load/copy_lines.h"
 #include "execution/load/copy_tokenizer.h"
+#include "execution/load/parquet_columns.h"
 #include "execution/load/violation_finder.h"
 
 namespace mpp {
@@ -13,17 +15,10 @@ namespace {
 
 using namespace field_parsers;
 
-// PostgreSQL adds this to the modifiers of numeric, varchar and char.
-constexpr int32_t kModifierOffset = 4;
-
 bool has_clock_word(std::string_view text) {
   return std::ranges::any_of(
       std::initializer_list<std::string_view>{"now", "today", "tomorrow", "yesterday"},
       [&](std::string_view word) { return absl::StrContainsIgnoreCase(text, word); });
-}
-
-size_t count_characters(std::string_view text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
 }
 
 // Converts one field of all rows. Column by column, the branches on the spelling are predictable.
@@ -326,29 +321,20 @@ std::vector<uint8_t> evaluate_predicates(const CopyScanOperator& scan, const Bat
   return is_included;
 }
 
-}  // namespace
-
-ParsedChunk parse_chunk(CopyChunk chunk, const CopyScanOperator& scan,
-                        const EvaluationContext& context) {
-  const CopyFormat& format = scan.format;
-  const std::vector<CopyField>& fields = scan.fields;
-  ChunkReport report{
-      .sequence = chunk.sequence, .line_end = chunk.line_end, .byte_count = chunk.bytes.size()};
-  const TokenizedChunk tokens = tokenize_chunk(std::move(chunk), format, fields);
-  Batch rows{.row_count = tokens.row_count};
-  std::vector<uint8_t> is_deferred(tokens.row_count);
-  for (size_t index = 0; index < fields.size() && rows.row_count > 0; ++index) {
-    rows.columns.push_back(
-        ColumnConverter(tokens, format, fields, index, is_deferred).convert_column(context));
-  }
+// Divides the lines among the emitted rows and the report's deferred lines. `append_line` appends
+// the bytes of a CopyLine to a string.
+template <typename AppendLine>
+ParsedChunk select_lines(Batch rows, std::vector<uint8_t> is_deferred,
+                         std::span<const CopyLine> lines, ChunkReport report,
+                         const CopyScanOperator& scan, const EvaluationContext& context,
+                         AppendLine append_line) {
   std::vector<uint8_t> is_included;
   if (rows.row_count > 0) is_included = evaluate_predicates(scan, rows, context, is_deferred);
-
   std::vector<uint32_t> emitted_rows;
   emitted_rows.reserve(rows.row_count);
   std::vector<uint32_t> included_rows;
   bool extends_last_entry = false;
-  for (const CopyLine& line : tokens.lines) {
+  for (const CopyLine& line : lines) {
     if (line.row_index != CopyLine::kNoRow && !is_deferred[line.row_index]) {
       if (is_included.empty() || is_included[line.row_index]) {
         emitted_rows.push_back(line.row_index);
@@ -362,14 +348,88 @@ ParsedChunk parse_chunk(CopyChunk chunk, const CopyScanOperator& scan,
       report.deferred_lines.push_back(
           {.line_index = line.line_index, .preceding_row_count = report.row_count});
     }
-    report.deferred_lines.back().bytes.append(*tokens.bytes, line.offset, line.byte_count);
-    extends_last_entry = report.sequence > 0 || line.offset > 0;
+    append_line(line, report.deferred_lines.back().bytes);
+    extends_last_entry = report.sequence > 0 || line.line_index > 0;
   }
-  if (!tokens.is_last_line_complete) report.deferred_lines.back().is_incomplete = true;
   if (emitted_rows.size() < rows.row_count) rows = select_rows(rows, emitted_rows);
-  report.line_count = tokens.line_count;
   report.excluded_row_count = report.row_count - rows.row_count;
   return {std::move(rows), std::move(included_rows), std::move(report)};
+}
+
+// Returns the texts of one column as the only field of each row.
+TokenizedChunk format_column(const RowGroupReader& reader, size_t column_index,
+                             const CopyFormat& format, std::vector<uint8_t>& is_deferred) {
+  TokenizedChunk texts{.bytes = std::make_shared<std::string>(),
+                       .row_count = static_cast<uint32_t>(is_deferred.size()),
+                       .fields = std::make_unique<FieldSpan[]>(is_deferred.size())};
+  std::string& bytes = *texts.bytes;
+  for (uint32_t row = 0; row < texts.row_count; ++row) {
+    const auto offset = static_cast<uint32_t>(bytes.size());
+    bool has_text = reader.append_value(column_index, row, bytes);
+    if (bytes.size() > kMaxLineBytes ||
+        !is_valid_text(std::string_view(bytes).substr(offset), format)) {
+      bytes.resize(offset);
+      is_deferred[row] = true;
+      has_text = false;
+    }
+    texts.fields[row] = {
+        offset, has_text ? static_cast<uint32_t>(bytes.size() - offset) : FieldSpan::kNullLength};
+  }
+  bytes.append(kArrayPaddingBytes, '\0');
+  return texts;
+}
+
+}  // namespace
+
+ParsedChunk parse_chunk(CopyChunk chunk, const CopyScanOperator& scan,
+                        const EvaluationContext& context) {
+  const CopyFormat& format = scan.format;
+  const std::vector<CopyField>& fields = scan.fields;
+  ChunkReport report{
+      .sequence = chunk.sequence, .line_end = chunk.line_end, .byte_count = chunk.bytes.size()};
+  const TokenizedChunk tokens = tokenize_chunk(std::move(chunk), format, fields);
+  report.line_count = tokens.line_count;
+  Batch rows{.row_count = tokens.row_count};
+  std::vector<uint8_t> is_deferred(tokens.row_count);
+  for (size_t index = 0; index < fields.size() && rows.row_count > 0; ++index) {
+    rows.columns.push_back(
+        ColumnConverter(tokens, format, fields, index, is_deferred).convert_column(context));
+  }
+  ParsedChunk parsed =
+      select_lines(std::move(rows), std::move(is_deferred), tokens.lines, std::move(report), scan,
+                   context, [&](const CopyLine& line, std::string& output) {
+                     output.append(*tokens.bytes, line.offset, line.byte_count);
+                   });
+  if (!tokens.is_last_line_complete) parsed.report.deferred_lines.back().is_incomplete = true;
+  return parsed;
+}
+
+ParsedChunk parse_parquet_batch(RowGroupReader& reader, uint64_t sequence,
+                                const CopyScanOperator& scan, const EvaluationContext& context) {
+  const uint32_t row_count = reader.read_batch();
+  ChunkReport report{.sequence = sequence,
+                     .line_end = LineEnd::kNewline,
+                     .line_count = row_count,
+                     .is_continued = row_count > 0};
+  Batch rows{.row_count = row_count};
+  std::vector<uint8_t> is_deferred(row_count);
+  for (size_t index = 0; index < scan.fields.size() && row_count > 0; ++index) {
+    const CopyField& field = scan.fields[index];
+    std::optional<Vector> column =
+        convert_parquet_column(reader.get_view(index), field, scan.format, is_deferred);
+    if (!column) {
+      const TokenizedChunk texts = format_column(reader, index, scan.format, is_deferred);
+      column =
+          ColumnConverter(texts, scan.format, {&field, 1}, 0, is_deferred).convert_column(context);
+    }
+    rows.columns.push_back(std::move(*column));
+  }
+  std::vector<CopyLine> lines(row_count);
+  for (uint32_t row = 0; row < row_count; ++row) lines[row] = {.line_index = row, .row_index = row};
+  return select_lines(std::move(rows), std::move(is_deferred), lines, std::move(report), scan,
+                      context, [&](const CopyLine& line, std::string& output) {
+                        reader.append_line(line.row_index, output);
+                      });
 }
 
 }  // namespace mpp

@@ -3,6 +3,7 @@
 #include "common/batch_codec.h"
 #include "common/mutex.h"
 #include "common/serialization.h"
+#include "execution/load/arrow_loader.h"
 #include "execution/load/copy_parser.h"
 #include "execution/load/load_operators.h"
 #include "execution/load/node_input.h"
@@ -70,6 +71,8 @@ class ChunkSource final : public Source {
   ChunkSource(const SliceContext& slice, const PlanNode& node)
       : scan_(std::get<CopyScanOperator>(node.operation)),
         evaluation_(slice.query.evaluation),
+        budget_(*slice.query.environment.memory_budget),
+        wake_(slice.wake),
         reports_(open_report_stream(slice, node)),
         node_index_(slice.query.environment.node_index) {
     const QueryEnvironment& environment = slice.query.environment;
@@ -80,8 +83,8 @@ class ChunkSource final : public Source {
                                              {get_session_address(slice)}, slice.wake);
     } else {
       for (const NodeIndex index : list_sources_of_node(scan_.sources, node_index_)) {
-        node_inputs_.try_emplace(index, scan_, scan_.sources.at(index), evaluation_.max_value_bytes,
-                                 slice.wake);
+        node_inputs_.try_emplace(index, scan_, scan_.sources.at(index), budget_,
+                                 evaluation_.max_value_bytes, slice.wake);
       }
     }
   }
@@ -101,17 +104,19 @@ class ChunkSource final : public Source {
       if (defaults && defaults->complete_chunk(batch)) return ReadResult::kBatch;
       const size_t incomplete_count = defaults ? defaults->get_chunk_count() : 0;
       if (incomplete_count >= kMaxIncompleteChunkCount) return ReadResult::kBlocked;
-      CopyChunk chunk;
-      NodeIndex source_index = kCoordinatorIndex;
-      const ReceiveResult result = source_.receive_chunk(chunk, source_index);
-      if (result == ReceiveResult::kFinished && incomplete_count == 0) return ReadResult::kFinished;
-      if (result != ReceiveResult::kPayload) return ReadResult::kBlocked;
-      const uint64_t export_id = chunk.export_id;
-      ParsedChunk parsed = chunk.bytes.empty() && export_id != 0
-                               ? ParsedChunk{.report = {.sequence = chunk.sequence}}
-                               : parse_chunk(std::move(chunk), source_.scan_, source_.evaluation_);
+      if (!row_group_) {
+        // A reader that finishes its row group wakes the others.
+        if (source_.row_group_count_ > 0 && source_.budget_.is_exceeded())
+          return ReadResult::kBlocked;
+        const ReceiveResult result = source_.receive_chunk(chunk_, source_index_);
+        if (result == ReceiveResult::kFinished && incomplete_count == 0)
+          return ReadResult::kFinished;
+        if (result != ReceiveResult::kPayload) return ReadResult::kBlocked;
+      }
+      const uint64_t export_id = chunk_.export_id;
+      ParsedChunk parsed = parse_next_part();
       parsed.report.export_id = export_id;
-      parsed.report.source_index = source_index;
+      parsed.report.source_index = source_index_;
       parsed.report.parser_index = source_.node_index_;
       report_ = serialize(parsed.report);
       batch = {};
@@ -125,6 +130,31 @@ class ChunkSource final : public Source {
     }
 
    private:
+    ParsedChunk parse_next_part() {
+      const CopyScanOperator& scan = source_.scan_;
+      if (!chunk_.is_row_group) {
+        if (chunk_.bytes.empty()) return {.report = {.sequence = chunk_.sequence}};
+        return parse_chunk(std::exchange(chunk_, {}), scan, source_.evaluation_);
+      }
+      const size_t byte_count = chunk_.bytes.size();
+      if (!row_group_) {
+        file_ = load_arrow_module().open_packed_row_group(
+            std::exchange(chunk_.bytes, {}), scan.format.target_columns,
+            make_memory_limit(source_.budget_, source_.evaluation_.max_value_bytes, byte_count));
+        row_group_ = file_->read_row_group(0);
+        ++source_.row_group_count_;
+      }
+      ParsedChunk parsed =
+          parse_parquet_batch(*row_group_, chunk_.sequence, scan, source_.evaluation_);
+      parsed.report.byte_count = byte_count;
+      if (parsed.report.is_continued) return parsed;
+      row_group_.reset();
+      file_.reset();
+      --source_.row_group_count_;
+      source_.wake_();
+      return parsed;
+    }
+
     bool send_report() {
       if (report_ && source_.reports_->send(0, *report_, 1) != SendResult::kBlocked)
         report_.reset();
@@ -133,6 +163,11 @@ class ChunkSource final : public Source {
 
     ChunkSource& source_;
     std::optional<std::string> report_;
+    CopyChunk chunk_;
+    NodeIndex source_index_ = kCoordinatorIndex;
+    // Null unless `chunk_` is a row group with further batches.
+    std::unique_ptr<ParquetFile> file_;
+    std::unique_ptr<RowGroupReader> row_group_;
   };
 
   ReceiveResult receive_chunk(CopyChunk& chunk, NodeIndex& source_index) {
@@ -156,6 +191,10 @@ class ChunkSource final : public Source {
 
   const CopyScanOperator& scan_;
   const EvaluationContext& evaluation_;
+  MemoryBudget& budget_;
+  const WakeCallback wake_;
+  // Those that readers are decoding.
+  std::atomic<size_t> row_group_count_ = 0;
   const std::unique_ptr<StreamSender> reports_;
   const NodeIndex node_index_;
   std::optional<DefaultsReceiver> defaults_;

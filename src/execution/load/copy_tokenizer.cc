@@ -55,11 +55,7 @@ bool extract_text(const char* bytes, const CopyFormat& format, FieldForm form, F
     if (span.length == 0 || bytes[span.offset] != 1) return false;
     span = {span.offset + 1, span.length - 1};
   }
-  const std::string_view text(bytes + span.offset, span.length);
-  uint8_t bits = 0;
-  // The high bit is set by a zero byte and by a byte that is not ASCII.
-  for (const uint8_t byte : text) bits |= byte | static_cast<uint8_t>(byte - 1);
-  return bits < 0x80 || (text.find('\0') == text.npos && has_valid_encoding(text, format));
+  return is_valid_text({bytes + span.offset, span.length}, format);
 }
 
 TokenizedChunk tokenize_tuples(CopyChunk chunk, const CopyFormat& format,
@@ -298,6 +294,13 @@ class Tokenizer {
 };
 
 }  // namespace
+
+bool is_valid_text(std::string_view text, const CopyFormat& format) {
+  uint8_t bits = 0;
+  // The high bit is set by a zero byte and by a byte that is not ASCII.
+  for (const uint8_t byte : text) bits |= byte | static_cast<uint8_t>(byte - 1);
+  return bits < 0x80 || (text.find('\0') == text.npos && has_valid_encoding(text, format));
+}
 
 TokenizedChunk tokenize_chunk(CopyChunk chunk, const CopyFormat& format,
                               std::span<const CopyField> fields) {

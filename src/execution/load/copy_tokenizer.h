@@ -40,6 +40,9 @@ struct TokenizedChunk {
   std::unique_ptr<FieldSpan[]> fields;
 };
 
+// Returns whether PostgreSQL would accept `text` as a value, and would not convert its encoding.
+bool is_valid_text(std::string_view text, const CopyFormat& format);
+
 // Splits the lines into fields. A line gets no row unless it has one valid field for each of
 // `fields` and PostgreSQL would read the same ones; with no `fields`, none does.
 TokenizedChunk tokenize_chunk(CopyChunk chunk, const CopyFormat& format,

@@ -30,6 +30,8 @@ class ExternalStream {
   // Returns the id of the export that wrote the file, or 0 if that is unknown.
   uint64_t open_input();
   size_t read_bytes(char* buffer, size_t capacity);
+  // Gives the open file to the caller.
+  int release_descriptor() { return std::exchange(descriptor_, -1); }
   // Waits for the program, and throws if it failed.
   void finish_input();
 

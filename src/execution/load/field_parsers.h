@@ -223,4 +223,11 @@ inline bool parse_uuid(std::string_view text, Int128& value) {
   return is_valid;
 }
 
+// PostgreSQL adds this to the modifiers of numeric, varchar and char.
+inline constexpr int32_t kModifierOffset = 4;
+
+inline size_t count_characters(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
+}
+
 }  // namespace mpp::field_parsers

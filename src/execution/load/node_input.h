@@ -8,6 +8,7 @@
 
 #include "common/mutex.h"
 #include "execution/load/copy_lines.h"
+#include "execution/memory_budget.h"
 #include "execution/plan.h"
 #include "network/stream.h"
 
@@ -18,8 +19,8 @@ namespace mpp {
 class NodeInput {
  public:
   // `wake` is called when receive_chunk() may have a new result.
-  NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_field_bytes,
-            WakeCallback wake);
+  NodeInput(const CopyScanOperator& scan, const CopySource& source, MemoryBudget& budget,
+            size_t max_field_bytes, WakeCallback wake);
   ~NodeInput();
 
   // Throws Error if the input cannot be read or the program fails.
@@ -27,9 +28,11 @@ class NodeInput {
 
  private:
   void read_input();
+  void queue_chunks(uint64_t export_id, absl::FunctionRef<std::optional<CopyChunk>()> read_chunk);
 
   const CopyScanOperator& scan_;
   const CopySource& source_;
+  MemoryBudget& budget_;
   const size_t max_field_bytes_;
   const WakeCallback wake_;
   Mutex mutex_;
