@@ -86,6 +86,8 @@ std::unique_ptr<BlockingOperator> make_window(const OperatorContext& context);
 struct JoinFilter {
   ColumnId column_id = 0;
   std::shared_ptr<const KeyFilter> filter;
+  // Set if the join is correct without the filter, so that the scan may skip it.
+  bool is_optional = false;
 };
 
 // The consumer of a scan needs only the first `row_count` rows in the order of `key`.

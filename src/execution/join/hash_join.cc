@@ -266,17 +266,19 @@ class HashJoin final : public PhysicalOperator {
     if (range_index_)
       reservation_.resize(table_->get_byte_count() + range_index_->get_byte_count());
     set_remote_filter_keys();
-    bool is_filter_exact = false;
-    for (size_t key_index = 0; key_index < join.left_keys.size(); ++key_index) {
-      std::shared_ptr<const KeyFilter> filter = table_->get_filter(key_index);
-      if (!filter) continue;
-      is_filter_exact = join.left_keys.size() == 1 && filter->is_exact();
-      probe_filters_.push_back({join.left_keys[key_index], std::move(filter)});
-    }
+    const bool is_filter_exact =
+        join.left_keys.size() == 1 && table_->get_filter(0) && table_->get_filter(0)->is_exact();
     is_replaced_by_filter_ =
         is_filter_exact && join.conditions.empty() &&
         (join.kind == JoinKind::kSemi ||
          (join.kind == JoinKind::kInner && index.is_unique() && !layout_.build.is_payload.front()));
+    const bool are_filters_optional = !is_replaced_by_filter_ && !table_->has_payload_arrays();
+    for (size_t key_index = 0; key_index < join.left_keys.size(); ++key_index) {
+      if (std::shared_ptr<const KeyFilter> filter = table_->get_filter(key_index)) {
+        probe_filters_.push_back(
+            {join.left_keys[key_index], std::move(filter), are_filters_optional});
+      }
+    }
     if (is_replaced_by_filter_) {
       table_.reset();
       reservation_.resize(0);

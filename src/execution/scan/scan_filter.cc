@@ -9,7 +9,7 @@
 namespace mpp {
 namespace {
 
-// A filter with false positives is optional. While it passes more than this fraction of the rows,
+// While an optional filter passes more than this fraction of the rows,
 // it runs only on every kSamplingPeriod-th row group.
 constexpr double kMaxUsefulPassFraction = 0.8;
 constexpr uint32_t kSamplingPeriod = 16;
@@ -92,9 +92,11 @@ std::vector<FilterDefinition> define_filters(const ScanOperator& scan,
   }
   for (const JoinFilter& join_filter : join_filters) {
     if (!join_filter.filter) continue;
-    definitions.push_back({.column_indexes = {find_column_index(scan, join_filter.column_id)},
-                           .key_filter = join_filter.filter,
-                           .lookup_keys = join_filter.filter->get_lookup_keys()});
+    definitions.push_back(
+        {.column_indexes = {find_column_index(scan, join_filter.column_id)},
+         .key_filter = join_filter.filter,
+         .is_optional = join_filter.is_optional || !join_filter.filter->is_exact(),
+         .lookup_keys = join_filter.filter->get_lookup_keys()});
   }
   std::ranges::stable_sort(other_definitions, {}, &FilterDefinition::can_raise_error);
   std::ranges::move(other_definitions, std::back_inserter(definitions));
@@ -236,9 +238,8 @@ void ScanFilter::filter_decoded_rows(SegmentCursor& cursor, uint32_t group_index
 }
 
 void ScanFilter::apply(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection) {
-  const bool is_optional = definition_.key_filter && !definition_.key_filter->is_exact();
   const bool is_useless =
-      is_optional && passed_row_count_ > kMaxUsefulPassFraction * tested_row_count_;
+      definition_.is_optional && passed_row_count_ > kMaxUsefulPassFraction * tested_row_count_;
   if (is_useless && ++skipped_group_count_ % kSamplingPeriod != 0) {
     return;
   }

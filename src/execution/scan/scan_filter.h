@@ -17,6 +17,8 @@ struct FilterDefinition {
   std::optional<Expression> expression;
   std::shared_ptr<const KeyFilter> key_filter;
   bool can_raise_error = false;
+  // The rows that `key_filter` rejects may be emitted too.
+  bool is_optional = false;
   // Set if `expression` is a CASE with one condition that holds only for these keys, and whose ELSE
   // result is a KeyCondition. For a segment without such keys, the ELSE result is the whole filter.
   std::optional<IntervalSet> exceptional_keys;
