@@ -108,18 +108,34 @@ PackedArray IntegerStream::expand_selected_blocks(const RowSelection& selection,
                                                   ExpandedCodes& buffer) const {
   constexpr uint32_t kBlocksPerStep = 16;
   LinearBlock blocks[kBlocksPerStep];
+  const uint64_t* words = selection.get_words();
   const uint32_t end_word = selection.get_end_word();
-  for (uint32_t word = selection.get_begin_word(); word < end_word; word += kBlocksPerStep) {
-    const uint32_t block_count = std::min(kBlocksPerStep, end_word - word);
-    for (uint32_t index = 0; index < block_count; ++index) {
-      blocks[index] = get_block(word + index);
-      if (blocks[index].residuals.bit_width > kMaxNarrowBitWidth)
+  for (uint32_t word = selection.get_begin_word(); word < end_word;) {
+    const uint32_t max_block_count = std::min(kBlocksPerStep, end_word - word);
+    uint32_t block_count = 0;
+    for (; block_count < max_block_count && words[word + block_count] != 0; ++block_count) {
+      blocks[block_count] = get_block(word + block_count);
+      if (blocks[block_count].residuals.bit_width > kMaxNarrowBitWidth)
         throw_corruption(source_name_, "the residuals of a block are wider than its codes");
     }
-    expand_blocks({blocks, block_count}, buffer.codes + word * 64);
+    if (block_count > 0) expand_blocks({blocks, block_count}, buffer.codes + word * 64);
+    word += std::max(block_count, 1U);
   }
-  // The kernels then prefetch the line that they read, instead of unrelated memory.
-  return {reinterpret_cast<const uint8_t*>(buffer.codes), 32, /*next_group_offset=*/1};
+  return {reinterpret_cast<const uint8_t*>(buffer.codes), 32, kNoNextGroup};
+}
+
+PackedArray IntegerStream::get_packed_codes(const RowSelection& selection) const {
+  if (!selection.is_clustered()) return codes_;
+  if (!selection.is_sparse(4)) {
+    const size_t word_byte_count = size_t{8} * codes_.bit_width;
+    for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
+      if (selection.get_words()[word] == 0) continue;
+      for (size_t offset = 0; offset < word_byte_count; offset += kCacheLineBytes) {
+        __builtin_prefetch(codes_.data + word * word_byte_count + offset);
+      }
+    }
+  }
+  return {codes_.data, codes_.bit_width, kNoNextGroup};
 }
 
 template <typename Visitor>
@@ -168,7 +184,9 @@ uint32_t IntegerStream::find_lower_bound(int64_t value, uint32_t value_count) co
 }
 
 void IntegerStream::decode(const RowSelection& selection, int64_t* values) const {
-  if (encoding_ == Encoding::kPacked) return unpack_values(codes_, mapping_, selection, values);
+  if (encoding_ == Encoding::kPacked) {
+    return unpack_values(get_packed_codes(selection), mapping_, selection, values);
+  }
   if (encoding_ == Encoding::kConstant) {
     return fill_values({values, selection.get_row_count()}, bounds_.min);
   }
@@ -201,7 +219,7 @@ void IntegerStream::prefetch_rows(const RowSelection& selection) const {
 
 void IntegerStream::decode_narrow(const RowSelection& selection, uint32_t* values) const {
   if (encoding_ == Encoding::kPacked) {
-    unpack_codes(codes_, selection, values);
+    unpack_codes(get_packed_codes(selection), selection, values);
     return map_narrow_codes(mapping_, {values, selection.get_row_count()});
   }
   int64_t wide_values[kRowGroupRowCount + kOutputPaddingCount];
@@ -218,7 +236,8 @@ bool IntegerStream::try_filter_packed(const IntegerPredicate& predicate,
   const bool is_packed = encoding_ == Encoding::kPacked && codes_.bit_width <= kMaxNarrowBitWidth;
   if (!is_packed && !should_expand_blocks(selection)) return false;
   ExpandedCodes buffer;
-  const PackedArray codes = is_packed ? codes_ : expand_selected_blocks(selection, buffer);
+  const PackedArray codes =
+      is_packed ? get_packed_codes(selection) : expand_selected_blocks(selection, buffer);
   const IntegerRange accepted = predicate.get_bounds();
   const int64_t min_value = std::max(accepted.min, bounds_.min);
   const uint64_t min_distance = get_span({bounds_.min, min_value});
@@ -235,21 +254,51 @@ bool IntegerStream::try_filter_packed(const IntegerPredicate& predicate,
   return true;
 }
 
-void IntegerStream::skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const {
-  // A dense set excludes few blocks, and testing their bounds then only adds to the decoding.
+void IntegerStream::filter_blocks(const IntegerPredicate& predicate,
+                                  RowSelection& selection) const {
+  // A dense set decides few blocks, and testing their bounds then only adds to the decoding.
   int remaining_miss_count =
       predicate.get_kind() == IntegerPredicate::Kind::kRange ? kRowGroupWordCount : 8;
+  const uint32_t begin_word = selection.get_begin_word();
+  const uint32_t end_word = selection.get_end_word();
+  uint64_t accepted_words[kRowGroupWordCount] = {};
+  bool has_accepted_words = false;
+  bool has_decided_words = false;
   uint64_t* words = selection.get_mutable_words();
-  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
+  for (uint32_t word = begin_word; word < end_word; ++word) {
     if (words[word] == 0) continue;
-    if (predicate.match_range(get_block_bounds(get_block(word))) == Match::kNone) {
-      words[word] = 0;
-      ++remaining_miss_count;
-    } else if (--remaining_miss_count == 0) {
-      break;
+    const Match match = predicate.match_range(get_block_bounds(get_block(word)));
+    if (match == Match::kSome) {
+      if (--remaining_miss_count == 0) break;
+      continue;
     }
+    if (match == Match::kAll) accepted_words[word] = words[word];
+    has_accepted_words |= match == Match::kAll;
+    has_decided_words = true;
+    words[word] = 0;
+    ++remaining_miss_count;
   }
-  selection.finish_update();
+  if (has_decided_words) selection.finish_range_update();
+  if (!selection.is_empty()) filter_rows(predicate, selection);
+  if (has_accepted_words) selection.add_words(accepted_words, begin_word, end_word);
+}
+
+void IntegerStream::filter_runs(const IntegerPredicate& predicate, RowSelection& selection) const {
+  visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
+    uint8_t is_member = 0;
+    predicate.test_values({&value, 1}, &is_member);
+    if (is_member == 0) selection.remove_rows(begin_row, end_row);
+  });
+  selection.finish_range_update();
+}
+
+void IntegerStream::filter_rows(const IntegerPredicate& predicate, RowSelection& selection) const {
+  if (try_filter_packed(predicate, selection)) return;
+  int64_t values[kRowGroupRowCount + kOutputPaddingCount];
+  uint8_t flags[kRowGroupRowCount + 64];
+  decode(selection, values);
+  predicate.test_values({values, selection.get_row_count()}, flags);
+  selection.retain_flags(flags);
 }
 
 void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& selection) const {
@@ -259,23 +308,10 @@ void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& sele
   const Match match = predicate.match_range(bounds_);
   if (match == Match::kNone) return selection.clear();
   if (match == Match::kAll) return;
-  if (encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear) {
-    skip_blocks(predicate, selection);
-  }
-  if (try_filter_packed(predicate, selection)) return;
-  if (encoding_ == Encoding::kRunLength) {
-    visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
-      uint8_t is_member = 0;
-      predicate.test_values({&value, 1}, &is_member);
-      if (is_member == 0) selection.remove_rows(begin_row, end_row);
-    });
-    return selection.finish_update();
-  }
-  int64_t values[kRowGroupRowCount + kOutputPaddingCount];
-  uint8_t flags[kRowGroupRowCount + 64];
-  decode(selection, values);
-  predicate.test_values({values, selection.get_row_count()}, flags);
-  selection.retain_flags(flags);
+  if (encoding_ == Encoding::kRunLength) return filter_runs(predicate, selection);
+  const bool has_blocks =
+      encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear;
+  has_blocks ? filter_blocks(predicate, selection) : filter_rows(predicate, selection);
 }
 
 }  // namespace mpp

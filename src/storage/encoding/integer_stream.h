@@ -62,12 +62,18 @@ class IntegerStream {
   [[nodiscard]] bool should_expand_blocks(const RowSelection& selection) const;
   // Returns an array in `buffer` that has the codes of the words of `selection`.
   PackedArray expand_selected_blocks(const RowSelection& selection, ExpandedCodes& buffer) const;
+  // For kPacked. No earlier row group has prefetched the rows of a clustered selection, so this
+  // does.
+  [[nodiscard]] PackedArray get_packed_codes(const RowSelection& selection) const;
   [[nodiscard]] bool try_filter_packed(const IntegerPredicate& predicate,
                                        RowSelection& selection) const;
   // Calls visit(value, first row, end row) for the runs, clipped to the words of `selection`.
   template <typename Visitor>
   void visit_runs(const RowSelection& selection, Visitor visit) const;
-  void skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
+  // Decodes only the blocks whose bounds do not decide the predicate.
+  void filter_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
+  void filter_runs(const IntegerPredicate& predicate, RowSelection& selection) const;
+  void filter_rows(const IntegerPredicate& predicate, RowSelection& selection) const;
 
   Encoding encoding_ = Encoding::kConstant;
   IntegerRange bounds_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "common/test_simd_targets.h"
 
@@ -72,6 +73,70 @@ TEST_P(IntegerStreamTest, DecodesAndFiltersSortedRuns) {
         return std::ranges::binary_search(keys, value) || passes_bloom_filter != 0;
       });
     }
+  }
+}
+
+// Filters `selection` on the encoded `values`, and checks the remaining rows and their values.
+void filter_and_check(std::span<const int64_t> values, const IntegerPredicate& predicate,
+                      RowSelection& selection) {
+  std::string bytes;
+  encode_integers_with_bounds(values, bytes);
+  bytes.append(kPackedPaddingBytes, '\0');
+  CompactReader reader(bytes, "test");
+  const IntegerStream stream(reader, values.size());
+  std::vector<uint8_t> flags(values.size());
+  predicate.test_values(values, flags.data());
+  std::vector<uint32_t> expected_rows;
+  std::vector<int64_t> expected_values;
+  for (const uint32_t row : selection.get_row_indexes()) {
+    if (flags[row] == 0) continue;
+    expected_rows.push_back(row);
+    expected_values.push_back(values[row]);
+  }
+  stream.filter(predicate, selection);
+  ASSERT_TRUE(std::ranges::equal(selection.get_row_indexes(), expected_rows));
+  if (selection.is_empty()) return;
+  std::vector<int64_t> decoded(expected_rows.size() + kOutputPaddingCount);
+  stream.decode(selection, decoded.data());
+  decoded.resize(expected_rows.size());
+  ASSERT_EQ(decoded, expected_values);
+}
+
+TEST_P(IntegerStreamTest, FiltersAndDecodesRangesOfRows) {
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    SCOPED_TRACE(iteration);
+    const uint32_t row_count = kRowGroupRowCount - random_() % 100;
+    const uint32_t run_length = 100 + random_() % 3000;
+    const int64_t step = 1 + random_() % 50;
+    const int64_t max_value = int64_t{1} << (1 + random_() % 40);
+    std::vector<int64_t> runs, ascending_values, random_values;
+    for (uint32_t row = 0; row < row_count; ++row) {
+      runs.push_back(row / run_length);
+      ascending_values.push_back(row % run_length * step / 7);
+      random_values.push_back(std::uniform_int_distribution<int64_t>(0, max_value)(random_));
+    }
+    std::vector<int64_t> run_keys{runs[random_() % row_count]};
+    std::ranges::copy_if(std::views::iota(0, 82), std::back_inserter(run_keys),
+                         [&](int /*key*/) { return random_() % 3 == 0; });
+    const int64_t min_value = ascending_values[random_() % row_count];
+    selection_.select_all(row_count);
+    filter_and_check(runs, IntegerPredicate::from_values(run_keys), selection_);
+    filter_and_check(ascending_values,
+                     IntegerPredicate::from_range({min_value, min_value + 100 * step}), selection_);
+    for (const int64_t divisor : {1, 2, 20}) {
+      filter_and_check(random_values, IntegerPredicate::from_range({1, max_value / divisor}),
+                       selection_);
+    }
+  }
+}
+
+TEST_P(IntegerStreamTest, TestsConstantAgainstLargeBloomFilter) {
+  std::vector<int64_t> keys;
+  for (int64_t index = 0; index < 5000; ++index) keys.push_back(index << 20);
+  const IntegerPredicate predicate = IntegerPredicate::from_values(keys);
+  for (const int64_t value : {keys[7], keys[7] + 1}) {
+    selection_.select_all(100);
+    filter_and_check(std::vector<int64_t>(100, value), predicate, selection_);
   }
 }
 

@@ -44,7 +44,7 @@ HWY_INLINE void filter_words(PackedArray array, RowSelection& selection,
   uint64_t* words = selection.get_mutable_words();
   const uint32_t end_word = selection.get_end_word();
   for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
-    words[word] &= match_word(unpacker, word);
+    if (words[word] != 0) words[word] &= match_word(unpacker, word);
   }
   selection.finish_update();
 }

@@ -81,6 +81,7 @@ HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, V
       }
     });
   };
+  if (array.next_group_offset == kNoNextGroup) return visit_rows.template operator()<0>();
   if (byte_count <= rows.size() * kCacheLineBytes) return visit_rows.template operator()<1>();
   if (byte_count <= rows.size() * kMinBytesPerSparseRow) {
     return visit_rows.template operator()<kMinBytesPerSparseRow / kCacheLineBytes>();
@@ -96,6 +97,7 @@ HWY_INLINE void compress_codes(Tag tag, PackedArray array, const RowSelection& s
   const uint32_t end_word = selection.get_end_word();
   for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
     const uint64_t mask = selection.get_words()[word];
+    if (mask == 0) continue;
     unpacker.visit_codes(word, [&](hn::Vec<Tag> vector, uint32_t row) HWY_ATTR {
       codes += store_selected(tag, vector, mask >> row, codes);
     });
@@ -161,6 +163,7 @@ void unpack_wide_values(PackedArray array, CodeMapping mapping, const RowSelecti
   auto* output = reinterpret_cast<uint64_t*>(values);
   for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
     const uint64_t mask = selection.get_words()[word];
+    if (mask == 0) continue;
 #pragma GCC unroll 8
     for (uint32_t row = 0; row < 64; row += kValueLaneCount) {
       const uint32_t first_bit = row * array.bit_width;
@@ -205,6 +208,7 @@ void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& s
     const uint32_t end_word = selection.get_end_word();
     for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
       const uint64_t mask = selection.get_words()[word];
+      if (mask == 0) continue;
       unpacker.visit_codes(word, [&](CodeVector codes, uint32_t row) HWY_ATTR {
         const uint64_t bits = mask >> row & ((1 << kLaneCount) - 1);
         store_values(hn::CompressBits(codes, reinterpret_cast<const uint8_t*>(&bits)),

@@ -28,6 +28,9 @@ constexpr uint64_t get_packed_byte_count(uint64_t code_count, uint32_t bit_width
   return (code_count * bit_width + 7) / 8;
 }
 
+// As PackedArray::next_group_offset, makes the kernels prefetch only the lines that they read.
+inline constexpr ptrdiff_t kNoNextGroup = 1;
+
 // Unsigned codes of `bit_width` bits each, least significant bit first.
 struct PackedArray {
   const uint8_t* data = nullptr;

@@ -34,6 +34,7 @@ void RowSelection::select_range(uint32_t begin_word, uint32_t end_row) {
   begin_word_ = begin_word;
   end_word_ = get_word_count(end_row);
   row_count_ = end_row - begin_word * 64;
+  used_word_count_ = kRowGroupWordCount;
   has_row_indexes_ = false;
   std::fill(words_ + begin_word_, words_ + end_word_, ~uint64_t{0});
   if (end_row % 64 != 0) words_[end_word_ - 1] >>= 64 - end_row % 64;
@@ -42,6 +43,7 @@ void RowSelection::select_range(uint32_t begin_word, uint32_t end_row) {
 void RowSelection::select_positions(std::span<const uint32_t> positions) {
   begin_word_ = positions.front() % kRowGroupRowCount / 64;
   end_word_ = positions.back() % kRowGroupRowCount / 64 + 1;
+  used_word_count_ = kRowGroupWordCount;
   std::fill(words_ + begin_word_, words_ + end_word_, 0);
   for (const uint32_t position : positions) {
     words_[position % kRowGroupRowCount / 64] |= uint64_t{1} << position % 64;
@@ -50,6 +52,7 @@ void RowSelection::select_positions(std::span<const uint32_t> positions) {
 }
 
 void RowSelection::take_prefix(RowSelection& source, uint32_t min_row_count) {
+  used_word_count_ = source.used_word_count_;
   begin_word_ = source.begin_word_;
   end_word_ = begin_word_ + count_prefix_words(source.words_ + begin_word_,
                                                source.end_word_ - begin_word_, min_row_count);
@@ -68,6 +71,24 @@ void RowSelection::clear() {
 void RowSelection::finish_update() {
   row_count_ = count_set_bits(words_ + begin_word_, end_word_ - begin_word_);
   has_row_indexes_ = false;
+}
+
+void RowSelection::finish_range_update() {
+  while (begin_word_ < end_word_ && words_[begin_word_] == 0) ++begin_word_;
+  while (begin_word_ < end_word_ && words_[end_word_ - 1] == 0) --end_word_;
+  used_word_count_ =
+      end_word_ - begin_word_ - std::count(words_ + begin_word_, words_ + end_word_, 0);
+  finish_update();
+}
+
+void RowSelection::add_words(const uint64_t* words, uint32_t begin_word, uint32_t end_word) {
+  if (is_empty()) begin_word_ = end_word_ = begin_word;
+  std::fill(words_ + begin_word, words_ + begin_word_, 0);
+  std::fill(words_ + end_word_, words_ + end_word, 0);
+  begin_word_ = begin_word;
+  end_word_ = end_word;
+  for (uint32_t word = begin_word; word < end_word; ++word) words_[word] |= words[word];
+  finish_range_update();
 }
 
 void RowSelection::retain_listed_rows(const uint64_t* bits) {
@@ -110,6 +131,7 @@ void RowSelection::retain_ordinals(std::span<const uint32_t> ordinals) {
 void RowSelection::select_values(const RowSelection& rows, const uint64_t* validity) {
   const uint32_t first_word = rows.begin_word_;
   const uint32_t first_value = count_set_bits(validity, first_word);
+  used_word_count_ = rows.used_word_count_;
   begin_word_ = first_value / 64;
   end_word_ = get_word_count(extract_bits(rows.words_ + first_word, validity + first_word,
                                           rows.end_word_ - first_word, words_, first_value));

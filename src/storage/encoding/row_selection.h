@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -30,10 +31,14 @@ class RowSelection {
   [[nodiscard]] bool has_only_full_words() const {
     return row_count_ == (end_word_ - begin_word_) * 64;
   }
-  // Returns whether a word has fewer than `rows_per_word` selected rows on average.
+  // Returns whether a word has fewer than `rows_per_word` selected rows on average. The words that
+  // finish_range_update() found empty do not count, since the kernels skip them.
   [[nodiscard]] bool is_sparse(uint32_t rows_per_word) const {
-    return row_count_ < (end_word_ - begin_word_) * rows_per_word;
+    return row_count_ < std::min(end_word_ - begin_word_, used_word_count_) * rows_per_word;
   }
+  // Returns whether the rows lie in ranges that cover only a part of the row group. The next row
+  // group then needs other ranges.
+  [[nodiscard]] bool is_clustered() const { return used_word_count_ < kRowGroupWordCount * 3 / 4; }
   // The ascending indexes of the selected rows. Valid until the selection changes.
   [[nodiscard]] std::span<const uint16_t> get_row_indexes() const;
 
@@ -54,6 +59,12 @@ class RowSelection {
   // Call finish_update() after changing the words.
   uint64_t* get_mutable_words() { return words_; }
   void finish_update();
+  // As finish_update(), after removing ranges of rows. It may raise begin_word and lower end_word.
+  void finish_range_update();
+  // Adds the rows of `words`, which are indexed like get_words() and defined in
+  // [begin_word, end_word). Precondition: that range covers the selection's own, unless it is
+  // empty.
+  void add_words(const uint64_t* words, uint32_t begin_word, uint32_t end_word);
 
   // Keeps the i-th selected row if bit i is set. `bits` has one word of padding.
   void retain_bits(const uint64_t* bits);
@@ -77,6 +88,8 @@ class RowSelection {
   uint32_t begin_word_ = 0;
   uint32_t end_word_ = 0;
   uint32_t row_count_ = 0;
+  // An estimate of the words that are not 0, which only selects among equivalent kernels.
+  uint32_t used_word_count_ = kRowGroupWordCount;
   mutable bool has_row_indexes_ = false;
   uint64_t words_[kRowGroupWordCount + 2];
   mutable uint16_t row_indexes_[kRowGroupRowCount + 64];
