@@ -19,6 +19,11 @@ constexpr double kDecodedColumnCost = 1;
 constexpr double kSparseValueCost = 1000;
 // A scan reads at least one row group of each sorted segment.
 constexpr double kMinReadFraction = 0.01;
+// Each value of a sort column forms a run in each shard, or in each this many rows of a large one.
+constexpr double kSortedRowCount = 8e6;
+constexpr double kShardsPerNode = 4;
+// Skipping to a run costs about as much as reading this many rows.
+constexpr double kRowsPerSkip = 3000;
 constexpr double kAggregatedRowCost = 4;
 constexpr double kGroupCost = 30;
 constexpr double kSortedRowCost = 30;
@@ -37,6 +42,8 @@ struct ColumnRestriction {
   double read_fraction = 1;
   // The column has one of a few given values.
   bool is_enumerated = false;
+  // The number of scattered values that a join's filter selects, or 0 if that does not prune.
+  double join_key_count = 0;
   double filter_cost = 0;
 };
 
@@ -68,20 +75,28 @@ ColumnRestriction describe_restriction(const ScanOperator& scan, const ScanColum
     restriction.selectivity *= filter.selectivity;
     restriction.filter_cost += 2 * kPackedFilterCost;
     // A calendar table usually selects ranges, whereas the keys of another table are scattered.
-    if (is_time(type_id) || filter.key_count <= kMaxPruningKeyCount)
-      restriction.read_fraction *= filter.selectivity;
+    if (!is_time(type_id) && filter.key_count > kMaxPruningKeyCount) continue;
+    restriction.read_fraction *= filter.selectivity;
+    if (!is_time(type_id)) restriction.join_key_count = filter.key_count;
   }
   return restriction;
 }
 
 using Restrictions = std::map<ColumnNumber, ColumnRestriction>;
 
-double estimate_read_fraction(const ScanLayout& layout, Restrictions& restrictions) {
+double estimate_read_fraction(const ScanLayout& layout, Restrictions& restrictions,
+                              uint32_t node_count) {
   double fraction = 1;
+  double run_count = 0;
   for (const ColumnNumber column : layout.sort_columns) {
-    fraction *= restrictions[column].read_fraction;
-    if (!restrictions[column].is_enumerated) break;
+    const ColumnRestriction& restriction = restrictions[column];
+    fraction *= restriction.read_fraction;
+    if (restriction.is_enumerated) continue;
+    if (restriction.join_key_count == 0 || run_count > 0) break;
+    run_count = restriction.join_key_count *
+                std::max(kShardsPerNode * node_count, layout.row_count / kSortedRowCount);
   }
+  fraction = std::min(1.0, fraction + kRowsPerSkip * run_count / std::max(layout.row_count, 1.0));
   for (const ColumnNumber column : layout.correlated_columns) {
     fraction = std::min(fraction, restrictions[column].read_fraction);
   }
@@ -212,7 +227,8 @@ ScanEstimate estimate_scan(const ScanOperator& scan, const ScanLayout& layout,
                              estimator);
     costs_and_selectivities.emplace_back(restriction.filter_cost, restriction.selectivity);
   }
-  double read_count = layout.row_count * estimate_read_fraction(layout, restrictions);
+  double read_count =
+      layout.row_count * estimate_read_fraction(layout, restrictions, input.node_count);
   if (find_key_hash(scan, layout.distribution_columns)) read_count /= input.node_count;
   std::ranges::sort(costs_and_selectivities);
   double passed_count = layout.row_count;

@@ -173,14 +173,20 @@ class CopySearch {
     if (!reference.children.empty()) return true;
     const ScanOperator& scan = get_first_scan(reference);
     const TableInfo& table = input_.tables.at(scan.table_index);
-    const size_t emitted_key_count =
-        std::ranges::count_if(scan.columns, [&](const ScanColumn& column) {
-          return find_copy_column(*read.copy, scan, column).value_or(SIZE_MAX) <
-                     read.copy->key_column_count &&
-                 contains(reference.output_columns, column.column_id);
-        });
-    return (!read.is_lookup && input_.node_count > 1 &&
-            emitted_key_count == read.copy->key_column_count &&
+    size_t emitted_key_count = 0;
+    // The filter of a join on this column would let the scan skip row groups.
+    bool is_new_sort_column_emitted = false;
+    for (const ScanColumn& column : scan.columns) {
+      const std::optional<size_t> index = find_copy_column(*read.copy, scan, column);
+      if (!index || !contains(reference.output_columns, column.column_id)) continue;
+      emitted_key_count += *index < read.copy->key_column_count ? 1 : 0;
+      is_new_sort_column_emitted |=
+          !read.copy->sort_indexes.empty() && read.copy->sort_indexes.front() == *index &&
+          (table.sort_columns.empty() || table.sort_columns.front() != column.schema.column_number);
+    }
+    const bool may_save_exchange =
+        input_.node_count > 1 && emitted_key_count == read.copy->key_column_count;
+    return (!read.is_lookup && (may_save_exchange || is_new_sort_column_emitted) &&
             table.row_count * kMaxSavedRowCost > estimate_difference_cost(input_)) ||
            estimate_copy_read_cost(read, scan, {}, plan_, input_) <
                estimate_scan(scan, describe_table_layout(scan, table), {}, plan_, input_).cost;
