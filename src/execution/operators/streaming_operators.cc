@@ -54,7 +54,7 @@ class JoinFilterTransform final : public Transform {
         selector_(input_columns, output_columns) {}
 
   TransformResult transform(Batch& input, Batch& output) override {
-    for (const auto& [column_id, filter] : filters_) {
+    for (const auto& [column_id, filter, is_optional] : filters_) {
       filter->select(input.columns[find_column_index(input_columns_, column_id)], row_indexes_);
       if (row_indexes_.empty()) return TransformResult::kNeedsInput;
       if (row_indexes_.size() < input.row_count) input = select_rows(input, row_indexes_);
