@@ -4,7 +4,8 @@ SELECT date_trunc('month', l.service_date::timestamp)::date AS month, l.procedur
 FROM invoice_lines l JOIN invoices i USING (invoice_number)
 GROUP BY 1, 2, 3;
 
-CREATE MATERIALIZED VIEW provider_days WITH (mpp.incremental, mpp.order_by = 'issue_date') AS
+CREATE MATERIALIZED VIEW provider_days
+WITH (mpp.incremental, mpp.distributed_by = 'provider_code', mpp.order_by = 'issue_date') AS
 SELECT i.issue_date, i.provider_code, sum(l.charge) AS charge
 FROM invoice_lines l JOIN invoices i USING (invoice_number)
 GROUP BY 1, 2;

@@ -22,3 +22,15 @@ CREATE MATERIALIZED VIEW account_categories WITH (mpp.incremental, mpp.order_by 
 SELECT p.category, u.account_key, count(*) AS event_count, max(e.occurred_at) AS last_seen
 FROM events e JOIN pages p USING (url) JOIN users u USING (user_id)
 GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW user_months
+WITH (mpp.incremental, mpp.distributed_by = 'user_id', mpp.order_by = 'month') AS
+SELECT date_trunc('month', occurred_at) AS month, user_id, count(*) AS event_count
+FROM events
+GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW visit_stages WITH (mpp.incremental) AS
+SELECT visit_id, max(CASE WHEN event_type = 'add_to_cart' THEN 1 ELSE 0 END) AS has_cart,
+       max(CASE WHEN event_type = 'purchase' THEN 1 ELSE 0 END) AS has_purchase
+FROM events
+GROUP BY 1;
