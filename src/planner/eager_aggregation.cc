@@ -99,8 +99,9 @@ class EagerAggregation {
     JoinRegion region;
     collect_region(node.children[0], region);
     double fact_row_count = 0;
-    for (const InnerScan& scan : region.scans) {
-      fact_row_count = std::max(fact_row_count, get_table(scan.get_node()).row_count);
+    for (PlanNode* parent : region.nodes) {
+      for (PlanNode& child : parent->children)
+        fact_row_count = std::max(fact_row_count, count_table_rows(child));
     }
     for (const InnerScan& scan : region.scans) {
       const double row_count = get_table(scan.get_node()).row_count;
@@ -115,6 +116,15 @@ class EagerAggregation {
  private:
   const TableInfo& get_table(PlanNode& scan) const {
     return input_.tables.at(get_operator<ScanOperator>(scan)->table_index);
+  }
+
+  // Returns the rows of the tables that `node` scans or appends, such as a view's stored rows.
+  double count_table_rows(PlanNode& node) const {
+    if (get_operator<ScanOperator>(node)) return get_table(node).row_count;
+    if (get_operator<AppendOperator>(node) == nullptr) return 0;
+    double row_count = 0;
+    for (PlanNode& child : node.children) row_count += count_table_rows(child);
+    return row_count;
   }
 
   bool is_deferral_profitable(PlanNode& dimension, std::span<const ColumnId> dimension_keys) {
