@@ -1,7 +1,6 @@
 #include "planner/derived/matching/view_matching.h"
 
 #include "planner/derived/matching/logical_cost.h"
-#include "planner/derived/matching/partial_aggregation.h"
 #include "planner/derived/matching/view_substitution.h"
 
 namespace mpp {
@@ -65,7 +64,6 @@ class ViewMatcher {
         substitute_view(plan_, std::get<AggregateOperator>(node.operation), block,
                         std::move(*match), view.bind_rows(plan_, input_), [&](PlanNode& period) {
                           period_matcher.rewrite_aggregation(period, alternative.view_ids);
-                          omit_ineffective_aggregation(plan_, input_, period);
                         });
     alternative.cost = estimate_logical_cost(plan_, input_, alternative.node);
     return alternative;
