@@ -67,15 +67,8 @@ SELECT date_trunc('month', ship_date::timestamp)::date AS month, cost_center_id,
 FROM shipments
 GROUP BY 1, 2, 3;
 
--- Rates and transport modes change, and each change would affect many rows. Their tables are
--- therefore not part of the following views, which group by the foreign keys instead.
-CREATE MATERIALIZED VIEW customer_months
-WITH (mpp.incremental, mpp.distributed_by = 'customer_id', mpp.order_by = 'month, customer_id') AS
-SELECT date_trunc('month', ship_date::timestamp)::date AS month, customer_id, currency_id,
-       sum(freight_charge) AS freight
-FROM shipments
-GROUP BY 1, 2, 3;
-
+-- Rates and transport modes change, and each change would affect many rows. This view therefore
+-- groups by the keys of their tables, which the report joins.
 CREATE MATERIALIZED VIEW margin_quarters
 WITH (mpp.incremental,
       mpp.order_by = 'year, origin_region, tier, quarter, segment, division, fuel_type, industry') AS
