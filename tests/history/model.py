@@ -20,6 +20,8 @@ class Totals(NamedTuple):
     entry_count: int = 0
     entry_amount: int = 0
     weighted_entry_amount: int = 0
+    joined_entry_count: int = 0
+    joined_entry_amount: int = 0
     replicated_total: int = 0
     heap_total: int = 0
 
@@ -47,6 +49,8 @@ def compute_totals(old: Totals, batches: dict[int, Batch], transaction: Transact
         entry_count=entries.row_count,
         entry_amount=entries.amount,
         weighted_entry_amount=entries.weighted_amount,
+        joined_entry_count=entries.row_count,
+        joined_entry_amount=entries.weighted_amount,
         replicated_total=old.replicated_total + transaction.replicated_change * ACCOUNTS_PER_WRITER,
         heap_total=old.heap_total + transaction.heap_change,
     )

@@ -42,13 +42,16 @@ def make_schema_script(writer_count: int) -> str:
         INSERT INTO accounts VALUES {accounts}"""
 
 
-# The summary queries match these.
+# The summary queries match these. An account's update moves its entries to another joined group.
 DERIVED_TABLES_SCRIPT = """
     CREATE INDEX entries_by_account ON entries USING mpp_copy (account_id) INCLUDE (amount);
     CREATE MATERIALIZED VIEW entry_totals WITH (mpp.incremental) AS
         SELECT writer_id, count(*), sum(amount) FROM entries GROUP BY 1;
     CREATE MATERIALIZED VIEW account_totals WITH (mpp.incremental) AS
-        SELECT weight, sum(balance) AS balance, sum(version) AS version FROM accounts GROUP BY 1"""
+        SELECT weight, sum(balance) AS balance, sum(version) AS version FROM accounts GROUP BY 1;
+    CREATE MATERIALIZED VIEW joined_totals WITH (mpp.incremental) AS
+        SELECT version % 16 AS version_class, count(*), sum(amount * weight)
+        FROM entries JOIN accounts USING (account_id) GROUP BY 1"""
 
 
 def make_summary_queries(writer_count: int) -> list[str]:
@@ -61,6 +64,8 @@ def make_summary_queries(writer_count: int) -> list[str]:
         "SELECT 'entries', count(*), sum(amount)::bigint FROM entries",
         "SELECT 'join', sum(amount * weight)::bigint, 0::bigint FROM accounts JOIN"
         " (SELECT account_id, sum(amount) AS amount FROM entries GROUP BY 1) e USING (account_id)",
+        "SELECT 'row join', sum(amount * weight)::bigint, count(*)"
+        " FROM entries JOIN accounts USING (account_id)",
         "SELECT 'replicated', sum(total)::bigint, 0::bigint"
         f" FROM accounts JOIN replicated_totals ON account_id % {writer_count} = writer_id",
         "SELECT 'heap', sum(total)::bigint, 0::bigint FROM heap_totals",
@@ -91,6 +96,7 @@ TOTAL_NAMES = {
     "versions": ("version",),
     "entries": ("entry_count", "entry_amount"),
     "join": ("weighted_entry_amount",),
+    "row join": ("joined_entry_amount", "joined_entry_count"),
     "replicated": ("replicated_total",),
     "heap": ("heap_total",),
 }
