@@ -27,6 +27,7 @@
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/write_protection.h"
 #include "coordinator/derived/copy_ddl/copy_statements.h"
+#include "coordinator/derived/partition_ddl/partition_statements.h"
 #include "coordinator/derived/view_ddl/view_creation.h"
 #include "coordinator/derived/view_ddl/view_statements.h"
 #include "coordinator/failover/read_confirmation.h"
@@ -272,8 +273,10 @@ void run_adapted_utility(UtilityCall original_call) {
   adapt_restored_statement(original_call, [](UtilityCall adapted_call) {
     run_copy_statement(adapted_call, [](UtilityCall call) {
       adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-        run_view_creation(ddl_call,
-                          [](UtilityCall other_call) { run_copy_ddl(other_call, run_table_ddl); });
+        run_view_creation(ddl_call, [](UtilityCall other_call) {
+          run_partition_ddl(other_call,
+                            [](UtilityCall last_call) { run_copy_ddl(last_call, run_table_ddl); });
+        });
       });
     });
   });

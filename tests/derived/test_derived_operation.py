@@ -99,11 +99,9 @@ def test_statements_that_need_no_rebuild(connection):
         ("", "ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t TABLE t"),
         ("", "ALTER TABLE t SET (mpp.replicated)"),
         ("", "ALTER TABLE t SET (mpp.distributed_by = id, mpp.order_by = n)"),
-        (PARTITIONS, "TRUNCATE t1"),
-        (PARTITIONS, "DROP TABLE t1"),
+        (PARTITIONS, "TRUNCATE t"),
         (PARTITIONS, "ALTER TABLE t ALTER v TYPE varchar(20)"),
-        (PARTITIONS, "ALTER TABLE t DETACH PARTITION t1"),
-        (PARTITIONS, "ALTER TABLE t DETACH PARTITION t1 CONCURRENTLY"),
+        (PARTITIONS, "BEGIN ISOLATION LEVEL REPEATABLE READ; DROP TABLE t1; COMMIT"),
     ],
     ids=lambda value: "partitioned" if value == PARTITIONS else value,
 )

@@ -31,6 +31,12 @@ struct DerivedSource {
   std::vector<SourceMember> members;
 };
 
+// Partitions that enter or leave one source, with the rows that they have in the base.
+struct MemberChange {
+  DerivedSource source;
+  bool is_removal = false;
+};
+
 // All column numbers are those of the source table; its partitions may have others.
 struct CopyColumns {
   // Column `index + 1` of the storage table holds source_columns[index], with the same name at the

@@ -5,6 +5,7 @@
 #include "coordinator/derived/maintenance/change_counts.h"
 #include "coordinator/derived/maintenance/maintenance_query.h"
 #include "coordinator/query/binder/plan_builder.h"
+#include "planner/derived/definition/change_terms.h"
 #include "planner/value_identity.h"
 #include "postgres/postgres_objects.h"
 
@@ -33,21 +34,51 @@ std::vector<ColumnNumber> list_search_columns(const DerivedTable& copy) {
   return numbers;
 }
 
+bool is_nullable(const DerivedTable& copy, ColumnNumber number) {
+  const std::vector<ColumnNumber>& identity = copy.copy.identity_columns;
+  return contains(identity, kRowIdColumn) ? number != kRowIdColumn : !contains(identity, number);
+}
+
+// `query` emits the copy's columns. Deletes those of its rows with, or without, a NULL in a search
+// column. Only a plain equality is a join key, so the first kind needs a slower join.
+uint64_t delete_copied_rows(const DerivedTable& copy, BoundQuery query, bool has_nulls) {
+  const std::vector<ColumnNumber> search_columns = list_search_columns(copy);
+  PlanNode stored = make_storage_scan(query, copy.storage_oid);
+  PlanNode deleted = std::move(query.plan.root);
+  const ColumnId locator = stored.output_columns.back();
+  JoinOperator join{.kind = JoinKind::kSemi};
+  Expression null_filter = make_operation(ExpressionKind::kOr, kBoolType, {});
+  for (size_t index = 0; index < copy.copy.source_columns.size(); ++index) {
+    const ColumnNumber number = copy.copy.source_columns[index];
+    if (!contains(search_columns, number)) continue;
+    const Expression left = make_comparable_column(query.plan, stored.output_columns[index]);
+    const Expression right = make_comparable_column(query.plan, deleted.output_columns[index]);
+    Expression& condition =
+        join.conditions.emplace_back(make_comparison(Comparison::kEqual, left, right));
+    if (!has_nulls || !is_nullable(copy, number)) continue;
+    null_filter.arguments.push_back(make_is_null(left));
+    condition = make_operation(ExpressionKind::kOr, kBoolType,
+                               {condition, make_and({make_is_null(left), make_is_null(right)})});
+  }
+  if (has_nulls && null_filter.arguments.empty()) return 0;
+  if (has_nulls) stored = add_filter(std::move(stored), {std::move(null_filter)});
+  query.plan.root = make_node(std::move(join), std::move(stored), std::move(deleted));
+  query.plan.root.output_columns = {locator};
+  return delete_stored_rows(std::move(query), copy.storage_oid);
+}
+
 class CopyAdvance {
  public:
   CopyAdvance(const DerivedTable& copy, const DistributedSnapshot& new_base)
       : copy_(copy),
         versions_{copy.base, new_base},
-        search_columns_(list_search_columns(copy)),
-        counts_(count_changes(copy.sources.front(), versions_, search_columns_)) {}
+        counts_(count_changes(copy.sources.front(), versions_, list_search_columns(copy))) {}
 
   // A new row may have the identity of a deleted one, so the deletions are first.
   [[nodiscard]] uint64_t apply_changes() const {
     uint64_t row_count = 0;
-    if (counts_.deleted_row_count > counts_.deleted_null_row_count)
-      row_count += delete_stored_rows(make_search_query(false), copy_.storage_oid);
-    if (counts_.deleted_null_row_count > 0)
-      row_count += delete_stored_rows(make_search_query(true), copy_.storage_oid);
+    if (counts_.deleted_row_count > counts_.deleted_null_row_count) row_count += delete_rows(false);
+    if (counts_.deleted_null_row_count > 0) row_count += delete_rows(true);
     hit_fault_point("derived_after_delete");
     // Each deletion without a stored row has canceled one insertion.
     if (counts_.inserted_row_count + row_count == counts_.deleted_row_count) return row_count;
@@ -83,49 +114,45 @@ class CopyAdvance {
     return changes;
   }
 
-  [[nodiscard]] bool is_nullable(ColumnNumber number) const {
-    const std::vector<ColumnNumber>& identity = copy_.copy.identity_columns;
-    return contains(identity, kRowIdColumn) ? number != kRowIdColumn : !contains(identity, number);
-  }
-
-  // Emits the locators of the deleted rows with, or without, a NULL in a search column. Only a
-  // plain equality is a join key, so the first kind needs a slower join.
-  [[nodiscard]] BoundQuery make_search_query(bool has_nulls) const {
+  [[nodiscard]] uint64_t delete_rows(bool has_nulls) const {
     BoundQuery query;
-    PlanNode stored = make_storage_scan(query, copy_.storage_oid);
-    PlanNode deleted = make_net_changes(query, Comparison::kLess);
-    const ColumnId locator = stored.output_columns.back();
-    JoinOperator join{.kind = JoinKind::kSemi};
-    Expression null_filter = make_operation(ExpressionKind::kOr, kBoolType, {});
-    for (size_t index = 0; index < copy_.copy.source_columns.size(); ++index) {
-      const ColumnNumber number = copy_.copy.source_columns[index];
-      if (!contains(search_columns_, number)) continue;
-      const Expression left = make_comparable_column(query.plan, stored.output_columns[index]);
-      const Expression right = make_comparable_column(query.plan, deleted.output_columns[index]);
-      Expression& condition =
-          join.conditions.emplace_back(make_comparison(Comparison::kEqual, left, right));
-      if (!has_nulls || !is_nullable(number)) continue;
-      null_filter.arguments.push_back(make_is_null(left));
-      condition = make_operation(ExpressionKind::kOr, kBoolType,
-                                 {condition, make_and({make_is_null(left), make_is_null(right)})});
-    }
-    if (has_nulls) stored = add_filter(std::move(stored), {std::move(null_filter)});
-    query.plan.root = make_node(std::move(join), std::move(stored), std::move(deleted));
-    query.plan.root.output_columns = {locator};
-    return query;
+    query.plan.root = make_net_changes(query, Comparison::kLess);
+    return delete_copied_rows(copy_, std::move(query), has_nulls);
   }
 
   const DerivedTable& copy_;
   const VersionRange versions_;
-  const std::vector<ColumnNumber> search_columns_;
   const ChangeCounts counts_;
 };
 
-bool has_duplicate_identity(const DerivedTable& copy) {
+// Returns a query for the columns `numbers` of `source` in `snapshot`.
+BoundQuery make_source_query(const DerivedSource& source, std::span<const ColumnNumber> numbers,
+                             const DistributedSnapshot& snapshot) {
   BoundQuery query;
+  query.plan.root = make_source_scan(query, source, numbers, {.to_snapshot = snapshot});
+  return query;
+}
+
+// Appends to the result of `query` the identities of the rows that were deleted since the base.
+void append_deleted_identities(const DerivedTable& copy, BoundQuery& query) {
   QueryPlan& plan = query.plan;
-  PlanNode rows = make_source_scan(query, copy.sources.front(), copy.copy.identity_columns,
-                                   {.to_snapshot = copy.base});
+  std::vector<ColumnNumber> numbers = copy.copy.identity_columns;
+  numbers.push_back(kChangeSignColumn);
+  const PlanNode changes = make_source_scan(query, copy.sources.front(), numbers, {copy.base});
+  SignedRows deleted{changes, changes.output_columns};
+  deleted.node =
+      add_filter(std::move(deleted.node),
+                 {make_comparison(Comparison::kLess, make_column(plan, deleted.columns.back()),
+                                  make_int64(0))});
+  deleted.columns.pop_back();
+  SignedRows rows = append_signed_rows(plan, {{plan.root, plan.root.output_columns}, deleted});
+  plan.root = std::move(rows.node);
+  plan.root.output_columns = std::move(rows.columns);
+}
+
+bool has_duplicate_row(BoundQuery query) {
+  QueryPlan& plan = query.plan;
+  PlanNode rows = std::move(plan.root);
   AggregateOperator grouping{rows.output_columns};
   const ColumnId row_count = add_unique_aggregate(plan, grouping, {}, kInt64Type);
   rows = add_filter(
@@ -141,14 +168,25 @@ bool has_duplicate_identity(const DerivedTable& copy) {
 }  // namespace
 
 void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
-  BoundQuery query;
-  query.plan.root = make_source_scan(query, copy.sources.front(), copy.copy.source_columns,
-                                     {.to_snapshot = base});
-  insert_stored_rows(std::move(query), copy.storage_oid);
+  insert_stored_rows(make_source_query(copy.sources.front(), copy.copy.source_columns, base),
+                     copy.storage_oid);
 }
 
 uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base) {
   return CopyAdvance(copy, new_base).apply_changes();
+}
+
+uint64_t change_copy_members(const DerivedTable& copy, const MemberChange& change) {
+  const BoundQuery rows = make_source_query(change.source, copy.copy.source_columns, copy.base);
+  if (change.is_removal)
+    return delete_copied_rows(copy, rows, false) + delete_copied_rows(copy, rows, true);
+  // ATTACH PARTITION has validated only the current rows, so any violation involves a deleted one.
+  BoundQuery identities = make_source_query(change.source, copy.copy.identity_columns, copy.base);
+  append_deleted_identities(copy, identities);
+  if (has_duplicate_row(std::move(identities)))
+    throw Error(sqlstate::kObjectNotInPrerequisiteState,
+                "the key is valid only with recent deletions");
+  return insert_stored_rows(rows, copy.storage_oid);
 }
 
 bool are_base_identities_valid(const DerivedTable& copy) {
@@ -163,7 +201,7 @@ bool are_base_identities_valid(const DerivedTable& copy) {
   if (own_changes.deleted_null_row_count > 0 && !contains(identity, kRowIdColumn)) return false;
   // A new unique key rewrites its table, so the rows of one storage have no duplicates.
   return own_changes.deleted_row_count == 0 || source.members.size() == 1 ||
-         !has_duplicate_identity(copy);
+         !has_duplicate_row(make_source_query(source, identity, copy.base));
 }
 
 }  // namespace mpp

@@ -1,9 +1,13 @@
 #include "coordinator/derived/maintenance/maintenance.h"
 
+#include <absl/algorithm/container.h>
+
 #include "common/fault_point.h"
+#include "coordinator/catalog/storage_file.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/maintenance/copy_maintenance.h"
 #include "coordinator/derived/maintenance/maintenance_scope.h"
 #include "coordinator/derived/maintenance/view_maintenance.h"
@@ -11,6 +15,7 @@
 extern "C" {
 #include "catalog/pg_authid_d.h"
 #include "commands/vacuum.h"
+#include "storage/lmgr.h"
 }
 
 namespace mpp {
@@ -40,6 +45,31 @@ void record_base(Oid object_oid, uint64_t unfolded_row_count) {
   });
 }
 
+DerivedSource& get_source(DerivedTable& table, Oid source_oid) {
+  return *std::ranges::find(table.sources, source_oid, &DerivedSource::table_oid);
+}
+
+// table.sources already reflect `change`.
+void store_member_change(const DerivedTable& table, const MemberChange& change) {
+  if (change.source.members.empty()) return;
+  const bool is_view = table.kind == DerivedKind::kView;
+  const uint64_t row_count = (is_view ? change_view_members : change_copy_members)(table, change);
+  write_state_row(table);
+  update_derived_activity(table.object_oid, [&](DerivedActivity& activity) {
+    if (is_view) activity.unfolded_row_count += row_count;
+  });
+}
+
+// Locks all tables that maintenance reads and writes. The locks must precede its snapshot, so that
+// it sees the storage of each table.
+std::optional<DerivedTable> lock_maintained_tables(Oid object_oid) {
+  std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  if (!table) return std::nullopt;
+  for (const DerivedSource& source : table->sources) inspect_source(source.table_oid);
+  call_postgres([&] { LockRelationOid(table->storage_oid, RowExclusiveLock); });
+  return table;
+}
+
 }  // namespace
 
 void build_derived_table(Oid object_oid) {
@@ -58,11 +88,8 @@ void build_derived_table(Oid object_oid) {
 }
 
 std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
-  std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
   if (!table) return std::nullopt;
-  // These locks precede the snapshot, so that it sees the storage of each table.
-  for (const DerivedSource& source : table->sources) inspect_source(source.table_oid);
-  const OpenRelation storage(table->storage_oid, RowExclusiveLock);
   const MaintenanceScope scope(table->owner_oid);
   if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
     if (reason->needs_rebuild) return std::nullopt;
@@ -80,6 +107,38 @@ std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
 
 void advance_derived_table(Oid object_oid) {
   if (!try_advance_derived_table(object_oid)) build_derived_table(object_oid);
+}
+
+void remove_source_members(Oid object_oid, Oid source_oid, std::span<const Oid> member_oids) {
+  std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
+  if (!table) return;
+  const MaintenanceScope scope(table->owner_oid);
+  if (find_unusable_reason(*table, GetActiveSnapshot())) return;
+  MemberChange change{{source_oid}, true};
+  const auto is_removed = [&](const SourceMember& member) {
+    return absl::c_linear_search(member_oids, member.table_oid);
+  };
+  std::vector<SourceMember>& members = get_source(*table, source_oid).members;
+  std::ranges::copy_if(members, std::back_inserter(change.source.members), is_removed);
+  std::erase_if(members, is_removed);
+  store_member_change(*table, change);
+}
+
+void add_source_members(Oid object_oid, Oid source_oid) {
+  std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
+  if (!table) return;
+  const MaintenanceScope scope(table->owner_oid);
+  MemberChange change{{source_oid}};
+  std::vector<SourceMember>& members = get_source(*table, source_oid).members;
+  for (const SourceMember& member : inspect_source(source_oid).source.members) {
+    // The rows of a newer storage are ordinary changes.
+    if (!std::ranges::binary_search(members, member.table_oid, {}, &SourceMember::table_oid) &&
+        table->base.is_finished(get_creator_gxid(member.storage_id)))
+      change.source.members.push_back(member);
+  }
+  members.insert(members.end(), change.source.members.begin(), change.source.members.end());
+  std::ranges::sort(members, {}, &SourceMember::table_oid);
+  if (!find_unusable_reason(*table, GetActiveSnapshot())) store_member_change(*table, change);
 }
 
 void fold_derived_table(Oid object_oid, FoldExtent extent) {

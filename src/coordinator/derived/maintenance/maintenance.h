@@ -5,6 +5,7 @@
 // checks a privilege of the current user. All throw Error or PostgresError.
 
 #include <optional>
+#include <span>
 
 #include "postgres/server.h"
 
@@ -18,6 +19,15 @@ void build_derived_table(Oid object_oid);
 std::optional<uint64_t> try_advance_derived_table(Oid object_oid);
 // Advances the table, or else builds it.
 void advance_derived_table(Oid object_oid);
+
+// These keep a table usable when the partitions of its source `source_oid` change. They subtract or
+// add the rows that those have in the base, and keep the base. They do nothing if the table would
+// still be unusable. Precondition: the isolation level is READ COMMITTED.
+
+// Precedes the statement that removes the tables `member_oids` from the source.
+void remove_source_members(Oid object_oid, Oid source_oid, std::span<const Oid> member_oids);
+// Follows the statement that attaches tables to the source.
+void add_source_members(Oid object_oid, Oid source_oid);
 
 enum class FoldExtent : uint8_t { kAllGroups, kFragmentedRanges };
 

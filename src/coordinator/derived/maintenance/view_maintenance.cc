@@ -35,10 +35,13 @@ class ViewWriter {
  public:
   ViewWriter(const DerivedTable& view, const DistributedSnapshot& target)
       : view_(view), target_(target), definition_(get_view_definition(view.object_oid)) {}
+  ViewWriter(const DerivedTable& view, const MemberChange& change) : ViewWriter(view, view.base) {
+    member_change_ = &change;
+  }
 
   uint64_t insert_groups(RowBinder bind_rows, const KeyRange& range = {}) {
     BoundQuery query;
-    ViewBinder binder(query.plan, query.tables, view_, target_);
+    ViewBinder binder = make_binder(query);
     SignedRows groups = merge_signed_rows(
         query.plan, *definition_, select_key_range(query.plan, bind_rows(query, binder), range));
     query.plan.root = std::move(groups.node);
@@ -61,7 +64,7 @@ class ViewWriter {
   // The query reads no extreme, so it does not raise kStoredExtremeDeleted.
   [[nodiscard]] KeyRange find_changed_range(RowBinder bind_changes) const {
     BoundQuery query;
-    ViewBinder binder(query.plan, query.tables, view_, target_);
+    ViewBinder binder = make_binder(query);
     SignedRows changes = bind_changes(query, binder);
     std::vector<size_t> key_indexes;
     std::vector<ColumnId> keys;
@@ -104,14 +107,18 @@ class ViewWriter {
   }
 
  private:
+  ViewBinder make_binder(BoundQuery& query) const {
+    if (member_change_ != nullptr) return {query.plan, query.tables, view_, *member_change_};
+    return {query.plan, query.tables, view_, target_};
+  }
+
   const DerivedTable& view_;
   const DistributedSnapshot& target_;
   const std::shared_ptr<const ViewDefinition> definition_;
+  const MemberChange* member_change_ = nullptr;
 };
 
-uint64_t absorb_changes(const DerivedTable& view, const DistributedSnapshot& new_base,
-                        RowBinder bind_changes) {
-  ViewWriter writer(view, new_base);
+uint64_t absorb_changes(ViewWriter writer, RowBinder bind_changes) {
   try {
     uint64_t row_count = 0;
     run_in_subtransaction([&] { row_count = writer.insert_groups(bind_changes); });
@@ -133,11 +140,11 @@ uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_b
   if (changes.is_empty()) return 0;
   const auto bind_changes = std::bind_front(&ViewChanges::bind_rows, &changes);
   if (get_view_definition(view.object_oid)->sources.size() == 1)
-    return absorb_changes(view, new_base, bind_changes);
+    return absorb_changes({view, new_base}, bind_changes);
   while (true) {
     try {
       uint64_t row_count = 0;
-      run_in_subtransaction([&] { row_count = absorb_changes(view, new_base, bind_changes); });
+      run_in_subtransaction([&] { row_count = absorb_changes({view, new_base}, bind_changes); });
       return row_count;
     } catch (const Error& error) {
       const std::string& code = error.get_info().sqlstate;
@@ -150,6 +157,20 @@ uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_b
   }
   // A change term joins rows of two snapshots, so its error may not occur at `new_base`.
   return ViewWriter(view, new_base).replace_groups(bind_target_rows, {});
+}
+
+uint64_t change_view_members(const DerivedTable& view, const MemberChange& change) {
+  const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
+  std::vector<ChangeHandling> handlings;
+  for (const ViewSource& source : definition->sources) {
+    handlings.push_back(source.relation_id == change.source.table_oid ? ChangeHandling::kJoined
+                                                                      : ChangeHandling::kOmitted);
+  }
+  if (std::ranges::count(handlings, ChangeHandling::kJoined) > 1)
+    throw Error(sqlstate::kFeatureNotSupported, "the view joins a partitioned table with itself");
+  return absorb_changes({view, change}, [&](BoundQuery& /*query*/, ViewBinder& binder) {
+    return binder.bind_changes(handlings, {});
+  });
 }
 
 void fold_view(const DerivedTable& view, FoldExtent extent) {

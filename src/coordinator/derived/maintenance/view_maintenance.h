@@ -14,6 +14,10 @@ void fill_view(const DerivedTable& view, const DistributedSnapshot& base);
 // inserted and deleted rows.
 uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base);
 
+// Adds or subtracts the rows of `change`, which view.sources already reflect. Throws
+// kFeatureNotSupported if the view joins their source with itself.
+uint64_t change_view_members(const DerivedTable& view, const MemberChange& change);
+
 void fold_view(const DerivedTable& view, FoldExtent extent);
 
 }  // namespace mpp

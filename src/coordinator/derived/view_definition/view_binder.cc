@@ -4,6 +4,7 @@
 #include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
@@ -54,27 +55,41 @@ ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const D
       target_(std::move(target)),
       definition_(get_view_definition(view.object_oid)) {}
 
-SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions versions) {
-  VersionRange range{.to_snapshot = versions == SourceVersions::kBase ? view_.base : target_};
-  if (versions == SourceVersions::kChanges) range.from_snapshot = view_.base;
-  const SourceInspection current = inspect_source(source.relation_id);
-  const auto recorded =
-      std::ranges::find(view_.sources, source.relation_id, &DerivedSource::table_oid);
+ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
+                       const MemberChange& change)
+    : ViewBinder(plan, tables, view, view.base) {
+  member_change_ = &change;
+}
+
+std::vector<SourceMember> ViewBinder::list_members(Oid source_oid, SourceVersions versions) const {
+  const auto recorded = std::ranges::find(view_.sources, source_oid, &DerivedSource::table_oid);
+  if (member_change_ != nullptr)
+    return versions == SourceVersions::kChanges ? member_change_->source.members
+                                                : recorded->members;
+  SourceInspection current = inspect_source(source_oid);
   // A partition may have been attached since the catalog found the view usable.
   if (versions != SourceVersions::kTarget &&
       find_missing_history(*recorded, current.source, view_.base)) {
     throw_error(sqlstate::kSnapshotTooOld, "the partitions that view \"{}\" reads have changed",
                 view_.name);
   }
+  return std::move(current.source.members);
+}
+
+SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions versions) {
+  VersionRange range{.to_snapshot = versions == SourceVersions::kBase ? view_.base : target_};
+  const bool has_sign = versions == SourceVersions::kChanges;
+  if (has_sign && member_change_ == nullptr) range.from_snapshot = view_.base;
+  const std::vector<SourceMember> members = list_members(source.relation_id, versions);
   std::vector<SignedRows> scans;
   const auto reference_id = static_cast<uint32_t>(tables_.size());
-  for (const SourceMember& member : current.source.members) {
+  for (const SourceMember& member : members) {
     BoundTable table{.relation_oid = member.table_oid,
                      .named_oid = source.relation_id,
                      .alias = call_postgres([&] { return get_rel_name(source.relation_id); }),
                      .versions = range,
                      .reference_id = reference_id,
-                     .reference_scan_count = static_cast<uint32_t>(current.source.members.size())};
+                     .reference_scan_count = static_cast<uint32_t>(members.size())};
     for (const auto& [column_id, schema] : source.columns) {
       const ColumnNumber number = schema.column_number;
       table.columns.push_back(member.table_oid == source.relation_id ? number : call_postgres([&] {
@@ -82,14 +97,18 @@ SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions vers
       }));
     }
     if (range.from_snapshot) table.columns.push_back(kChangeSignColumn);
-    scans.push_back(scan_table(plan_, tables_, std::move(table)));
+    SignedRows& rows = scans.emplace_back(scan_table(plan_, tables_, std::move(table)));
+    if (has_sign && member_change_ != nullptr) {
+      rows.columns.push_back(
+          project_expression(plan_, rows.node, make_int64(member_change_->is_removal ? -1 : 1)));
+    }
   }
   if (scans.size() == 1) return std::move(scans[0]);
   if (!scans.empty()) return append_signed_rows(plan_, std::move(scans));
   ValuesOperator no_rows;
   for (const ScanColumn& column : source.columns)
     no_rows.columns.push_back(plan_.add_column(column.schema.type));
-  if (range.from_snapshot) no_rows.columns.push_back(plan_.add_column({TypeId::kInt64}));
+  if (has_sign) no_rows.columns.push_back(plan_.add_column({TypeId::kInt64}));
   return {{no_rows}, no_rows.columns};
 }
 

@@ -22,6 +22,11 @@ class ViewBinder {
   ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
              std::optional<DistributedSnapshot> target = std::nullopt);
 
+  // For `change`, which view.sources already reflect: the target is the base, and the changes are
+  // the rows of those partitions. Precondition: the view names their source only once.
+  ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
+             const MemberChange& change);
+
   // For a build: the sources' rows in the target.
   SignedRows bind_target_rows();
   // For an advance: the changes from the base to the target; see make_change_terms(). Precondition:
@@ -40,6 +45,8 @@ class ViewBinder {
   [[nodiscard]] std::vector<ChangeHandling> choose_handlings(
       std::span<const Oid> unchanged_oids) const;
   std::vector<SignedRows> bind_change_terms(std::span<const ChangeHandling> handlings);
+  [[nodiscard]] std::vector<SourceMember> list_members(Oid source_oid,
+                                                       SourceVersions versions) const;
   SignedRows scan_source(const ViewSource& source, SourceVersions versions);
 
   QueryPlan& plan_;
@@ -47,6 +54,7 @@ class ViewBinder {
   const DerivedTable& view_;
   const std::optional<DistributedSnapshot> target_;
   const std::shared_ptr<const ViewDefinition> definition_;
+  const MemberChange* member_change_ = nullptr;
 };
 
 }  // namespace mpp
