@@ -23,7 +23,7 @@ constexpr double kMinReadFraction = 0.01;
 constexpr double kSortedRowCount = 8e6;
 constexpr double kShardsPerNode = 4;
 // Skipping to a run costs about as much as reading this many rows.
-constexpr double kRowsPerSkip = 3000;
+constexpr double kRowsPerSkip = 4000;
 constexpr double kAggregatedRowCost = 4;
 constexpr double kGroupCost = 30;
 constexpr double kSortedRowCost = 30;

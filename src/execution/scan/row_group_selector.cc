@@ -83,7 +83,8 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
     filters_.push_back(std::make_unique<ScanFilter>(definition, state.evaluation));
   }
   if (state.deletions != nullptr) {
-    deleted_row_filter_ = std::make_unique<DeletedRowFilter>(*state.deletions, state.evaluation);
+    deleted_row_filter_ =
+        std::make_unique<DeletedRowFilter>(*state.deletions, state.filters, state.evaluation);
   }
 }
 

@@ -6,11 +6,14 @@
 
 #include "common/hash.h"
 #include "common/vector_builder.h"
+#include "execution/expression/vector_operations.h"
 
 namespace mpp {
 namespace {
 
 constexpr size_t kMaxSegmentBytes = size_t{16} << 20;
+// More deleted rows leave few row groups without one.
+constexpr uint32_t kMaxLocatedRowCount = 512;
 
 std::vector<uint64_t> hash_rows(std::span<const Vector> columns) {
   std::vector<uint64_t> hashes(columns.front().row_count);
@@ -25,10 +28,13 @@ std::vector<T> sort_distinct_values(std::vector<T> values) {
   return values;
 }
 
+bool has_null(const Vector& flat) {
+  return flat.nulls && std::count(flat.nulls.get(), flat.nulls.get() + flat.row_count, 1) > 0;
+}
+
 // Returns 0 if the column has a NULL, which no KeyFilter passes.
 size_t count_filter_keys(const Vector& column) {
-  if (column.nulls && std::count(column.nulls.get(), column.nulls.get() + column.row_count, 1) > 0)
-    return 0;
+  if (has_null(column)) return 0;
   return sort_distinct_values(hash_rows({&column, 1})).size();
 }
 
@@ -52,6 +58,7 @@ DifferenceRows::DifferenceRows(const ScanOperator& scan, std::span<const Batch> 
   }
   BatchBuilder inserted(type_ids);
   BatchBuilder deleted(identity_type_ids);
+  BatchBuilder located(type_ids);
   for (Batch batch : batches) {
     const Vector signs = flatten_vector(batch.columns.back());
     batch.columns.pop_back();
@@ -65,6 +72,9 @@ DifferenceRows::DifferenceRows(const ScanOperator& scan, std::span<const Batch> 
       for (const size_t index : identity_indexes_)
         identities.columns.push_back(batch.columns[index]);
       deleted.append_batch(select_rows(identities, deleted_rows));
+      if (deleted.get_row_count() <= kMaxLocatedRowCount) {
+        located.append_batch(select_rows(batch, deleted_rows));
+      }
     }
     if (!inserted_rows.empty()) inserted.append_batch(select_rows(batch, inserted_rows));
     if (inserted.get_byte_count() >= kMaxSegmentBytes ||
@@ -74,8 +84,22 @@ DifferenceRows::DifferenceRows(const ScanOperator& scan, std::span<const Batch> 
   }
   if (inserted.get_row_count() > 0) store_inserted_rows(scan, inserted.finish());
   if (deleted.get_row_count() == 0) return;
+  locating_columns_.resize(scan.columns.size());
+  if (deleted.get_row_count() <= kMaxLocatedRowCount)
+    store_locating_columns(scan, located.finish());
   deleted_identities_ = deleted.finish();
   index_deleted_rows();
+}
+
+void DifferenceRows::store_locating_columns(const ScanOperator& scan, const Batch& rows) {
+  for (size_t index = 0; index < scan.columns.size(); ++index) {
+    const TypeId type_id = scan.columns[index].schema.type.id;
+    if (type_id == TypeId::kNumeric || get_physical_type(type_id) != PhysicalType::kInt64) continue;
+    const Vector column = flatten_vector(rows.columns[index]);
+    if (has_null(column)) continue;
+    const int64_t* values = column.get_values<int64_t>();
+    locating_columns_[index].assign(values, values + column.row_count);
+  }
 }
 
 void DifferenceRows::store_inserted_rows(const ScanOperator& scan, const Batch& rows) {
@@ -130,7 +154,35 @@ bool DifferenceRows::is_deleted(const Batch& identities, uint32_t row, uint64_t 
       is_same_row);
 }
 
+DeletedRowFilter::DeletedRowFilter(const DifferenceRows& difference,
+                                   std::span<const FilterDefinition> filters,
+                                   const EvaluationContext& evaluation)
+    : difference_(difference), candidate_filter_(difference.candidate_filter_, evaluation) {
+  for (const FilterDefinition& filter : filters) {
+    for (const size_t index : filter.column_indexes) {
+      if (!difference.locating_columns_[index].empty()) locating_indexes_.push_back(index);
+    }
+  }
+}
+
+bool DeletedRowFilter::may_have_deleted_rows(SegmentCursor& cursor, uint32_t group_index) {
+  if (locating_indexes_.empty()) return true;
+  const size_t row_count = difference_.deleted_identities_.row_count;
+  are_rows_within_bounds_.assign(row_count, 1);
+  for (const size_t index : locating_indexes_) {
+    const EncodedColumn* column = cursor.find_encoded_column(index);
+    if (column == nullptr || column->has_dictionary()) continue;
+    for_each_row(row_count, [bounds = column->get_group_bounds(group_index),
+                             values = difference_.locating_columns_[index].data(),
+                             flags = are_rows_within_bounds_.data()](size_t row) {
+      flags[row] &= (values[row] >= bounds.min) & (values[row] <= bounds.max);
+    });
+  }
+  return std::ranges::count(are_rows_within_bounds_, 1) > 0;
+}
+
 void DeletedRowFilter::apply(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection) {
+  if (!may_have_deleted_rows(cursor, group_index)) return;
   if (try_compare_integers(cursor, group_index, selection)) return;
   if (!std::exchange(is_segment_bound_, true)) candidate_filter_.begin_segment(cursor);
   if (candidate_filter_.match_group(group_index) == Match::kNone) return;

@@ -27,6 +27,7 @@ class DifferenceRows {
 
   void store_inserted_rows(const ScanOperator& scan, const Batch& rows);
   void index_deleted_rows();
+  void store_locating_columns(const ScanOperator& scan, const Batch& rows);
   // `hash` is the hash_keys() of that row.
   [[nodiscard]] bool is_deleted(const Batch& identities, uint32_t row, uint64_t hash) const;
 
@@ -42,26 +43,35 @@ class DifferenceRows {
   bool are_candidates_deleted_ = false;
   // The distinct deleted values of that column, ascending; empty unless they are plain integers.
   std::vector<int64_t> deleted_integers_;
+  // By scan column: its value in each deleted row, to compare with the bounds of row groups. Empty
+  // unless the deleted rows are few, and the values are plain integers without a NULL.
+  std::vector<std::vector<int64_t>> locating_columns_;
 };
 
 // One reader's state for removing the deleted rows of a difference from stored segments.
 class DeletedRowFilter {
  public:
-  // Precondition: difference.has_deleted_rows().
-  DeletedRowFilter(const DifferenceRows& difference, const EvaluationContext& evaluation)
-      : difference_(difference), candidate_filter_(difference.candidate_filter_, evaluation) {}
+  // `filters` are those of the scan. Precondition: difference.has_deleted_rows().
+  DeletedRowFilter(const DifferenceRows& difference, std::span<const FilterDefinition> filters,
+                   const EvaluationContext& evaluation);
 
   void begin_segment() { is_segment_bound_ = false; }
   // Precondition: `selection` is not empty.
   void apply(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection);
 
  private:
+  // Returns false if the bounds of the filtered columns exclude each deleted row.
+  bool may_have_deleted_rows(SegmentCursor& cursor, uint32_t group_index);
   // Returns false, with no effect, unless few deleted integers are within the row group's bounds.
   bool try_compare_integers(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection);
   void remove_deleted_candidates(SegmentCursor& cursor, uint32_t group_index,
                                  RowSelection& selection);
 
   const DifferenceRows& difference_;
+  // The locating columns that the scan's filters read, whose bounds are therefore in the cache.
+  std::vector<size_t> locating_indexes_;
+  // By deleted row: whether it is within the bounds that have been compared so far.
+  std::vector<uint8_t> are_rows_within_bounds_;
   ScanFilter candidate_filter_;
   bool is_segment_bound_ = false;
   RowSelection candidates_;

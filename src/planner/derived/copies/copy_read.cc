@@ -14,6 +14,9 @@ constexpr double kChangeScanCost = 100'000;
 // Finding a changed row; sending and applying one that passes the filters.
 constexpr double kChangedRowCost = 5;
 constexpr double kDifferenceRowCost = 200;
+// An identity that follows the table's order has no index, and late rows put it within the bounds
+// of many row groups.
+constexpr double kIdentityLookupCost = 5 * kKeyLookupCost;
 // With more identities, a lookup tests the identity column of every row of the source.
 constexpr double kMaxIndexedIdentityCount = 256;
 constexpr double kIdentityTestCost = 2;
@@ -93,7 +96,7 @@ double estimate_copy_read_cost(const CopyRead& read, const ScanOperator& scan,
   if (!read.is_lookup) return cost;
   return cost + CostModel::kStreamCost * input.node_count +
          (stored.row_count <= kMaxIndexedIdentityCount
-              ? kKeyLookupCost * stored.row_count
+              ? kIdentityLookupCost * stored.row_count
               : kIdentityTestCost * table.row_count +
                     input.node_count *
                         CostModel::get_transfer_cost({stored.row_count, sizeof(int64_t)}));
