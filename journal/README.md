@@ -56,6 +56,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Tables that grow and age](aging-and-scale.md)
 - [Unique keys and bulk loads](unique-keys-and-loads.md)
 - [Parallel COPY](parallel-copy.md)
+- [Parquet, JSON lines and compressed files](parquet-input.md)
 - [Loads and maintenance on many cores](parallel-maintenance.md)
 - [Bulk modifications on the data nodes](bulk-modifications.md)
 - [Writes that fell onto the coordinator](write-cliffs.md)

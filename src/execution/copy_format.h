@@ -70,7 +70,8 @@ struct CopySource {
   bool requires_stamp = false;
   // For an export to a program: none of these may exist before it runs, and one must afterwards.
   std::vector<std::string> output_paths;
-  Compression compression = Compression::kNone;
+  // An import uses only the compression.
+  FileEncoding encoding;
 };
 
 // Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.

@@ -435,8 +435,8 @@ struct WriteOperator {
   uint32_t relation_oid = 0;
 };
 
-// Data nodes only; never in the optimizer's input. Writes the strings of its child's one column to
-// this node's target, and sends the session an ExportReport. It publishes the target when the
+// Data nodes only; never in the optimizer's input. Writes the strings of its child's first column
+// to this node's target, and sends the session an ExportReport. It publishes the target when the
 // session ends its commit stream. Emits no rows.
 struct ExportOperator {
   // Precedes the rows.
@@ -445,12 +445,18 @@ struct ExportOperator {
   std::vector<CopySource> targets;
 };
 
+// Never in the optimizer's input. Turns its child's rows into the parts of a file; see
+// load/file_encoder.h. Its two columns are a part's bytes and row count.
+struct EncodeOperator {
+  FileEncoding encoding;
+};
+
 using Operator =
     std::variant<ScanOperator, ValuesOperator, PostgresScanOperator, FilterOperator,
                  ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
                  LimitOperator, WindowOperator, AppendOperator, ExchangeOperator,
                  SharedScanOperator, UnnestOperator, RankFilterOperator, CopyScanOperator,
-                 ClaimOperator, WriteOperator, ExportOperator>;
+                 ClaimOperator, WriteOperator, ExportOperator, EncodeOperator>;
 
 struct PlanNode {
   Operator operation;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -78,6 +79,27 @@ class ParquetFile {
   virtual std::unique_ptr<RowGroupReader> read_row_group(int row_group_index) = 0;
 };
 
+// The rows of one column of a row group. `values` has those that are not NULL: an int64_t for an
+// integer, a date, a time or a decimal of up to 18 digits, in Parquet's units; a double for a
+// float; 16 bytes in big-endian order for a UUID or a larger decimal; and bytes for a string.
+struct ColumnValues {
+  // 1 for a value and 0 for NULL.
+  std::vector<int16_t> definition_levels;
+  std::string values;
+  // Of the strings.
+  std::vector<uint32_t> lengths;
+};
+
+// Joins row groups that were encoded independently into one Parquet file.
+class ParquetAssembler {
+ public:
+  virtual ~ParquetAssembler() = default;
+  // Returns the part of `row_group`, a result of encode_row_group(), that continues the file.
+  virtual std::string_view add_row_group(std::string_view row_group) = 0;
+  // Returns the remainder of the file.
+  virtual std::string finish_file() = 0;
+};
+
 struct ArrowModule {
   // The stream returns the decompressed bytes of `input`. `path` is for error messages.
   // Precondition: `compression` is not kNone.
@@ -92,6 +114,11 @@ struct ArrowModule {
   std::unique_ptr<ParquetFile> (*open_packed_row_group)(std::string bytes,
                                                         const std::vector<TargetColumn>& columns,
                                                         MemoryLimit limit);
+  // Returns a gzip member or a zstd frame, any number of which form a file.
+  std::string (*compress_bytes)(std::string_view bytes, Compression compression);
+  std::string (*encode_row_group)(const FileEncoding& encoding,
+                                  std::span<const ColumnValues> columns);
+  std::unique_ptr<ParquetAssembler> (*make_parquet_assembler)(const FileEncoding& encoding);
 };
 
 }  // namespace mpp

@@ -9,10 +9,6 @@ namespace {
 
 constexpr size_t kInputBytes = 64 << 10;
 
-arrow::Compression::type get_codec_type(Compression compression) {
-  return compression == Compression::kGzip ? arrow::Compression::GZIP : arrow::Compression::ZSTD;
-}
-
 // Reads any number of concatenated members or frames. Arrow's CompressedInputStream accepts an
 // empty input, which is the result of an interrupted transfer.
 class DecompressedStream final : public InputStream {
@@ -61,6 +57,29 @@ class DecompressedStream final : public InputStream {
 std::unique_ptr<InputStream> decompress_stream(std::unique_ptr<InputStream> input,
                                                Compression compression, const std::string& path) {
   return std::make_unique<DecompressedStream>(std::move(input), compression, path);
+}
+
+std::string compress_bytes(std::string_view bytes, Compression compression) {
+  // The default of the gzip program. Arrow's is 9.
+  constexpr int kGzipLevel = 6;
+  const int level =
+      compression == Compression::kGzip ? kGzipLevel : arrow::util::kUseDefaultCompressionLevel;
+  const auto codec = arrow::util::Codec::Create(get_codec_type(compression), level);
+  PARQUET_THROW_NOT_OK(codec.status());
+  const auto* input = reinterpret_cast<const uint8_t*>(bytes.data());
+  std::string output((*codec)->MaxCompressedLen(std::ssize(bytes), input), '\0');
+  const auto length = (*codec)->Compress(std::ssize(bytes), input, std::ssize(output),
+                                         reinterpret_cast<uint8_t*>(output.data()));
+  PARQUET_THROW_NOT_OK(length.status());
+  output.resize(*length);
+  return output;
+}
+
+arrow::Compression::type get_codec_type(Compression compression) {
+  constexpr arrow::Compression::type kTypes[] = {arrow::Compression::UNCOMPRESSED,
+                                                 arrow::Compression::GZIP, arrow::Compression::ZSTD,
+                                                 arrow::Compression::SNAPPY};
+  return kTypes[static_cast<int>(compression)];
 }
 
 }  // namespace mpp

@@ -5,16 +5,19 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "common/types.h"
 
 namespace mpp {
 
 // kPostgres stands for text, csv and binary.
 enum class FileFormat : uint8_t { kPostgres, kParquet, kJsonLines };
 
-enum class Compression : uint8_t { kNone, kGzip, kZstd };
+enum class Compression : uint8_t { kNone, kGzip, kZstd, kSnappy };
 
-// The column types for which a Parquet value has another spelling than its default one.
-enum class TargetType : uint8_t { kOther, kBytea, kDouble, kInterval, kUuid };
+// The column types for which a Parquet or JSON value has another spelling than its default one.
+enum class TargetType : uint8_t { kOther, kBytea, kDouble, kInterval, kUuid, kJson };
 
 struct TargetColumn {
   std::string name;
@@ -23,6 +26,26 @@ struct TargetColumn {
   TargetType type = TargetType::kOther;
   // The number of fractional digits that an integer or a constrained numeric type stores.
   std::optional<int> scale;
+};
+
+struct OutputColumn {
+  std::string name;
+  // kText or kOpaque for a column that is written as its text or as bytes.
+  TypeId type_id = TypeId::kText;
+  // Of kNumeric.
+  int precision = 0;
+  int scale = 0;
+  // The text is a JSON value.
+  bool is_json = false;
+};
+
+// How COPY TO turns rows into the bytes of a file.
+struct FileEncoding {
+  FileFormat format = FileFormat::kPostgres;
+  // For Parquet, that of its pages.
+  Compression compression = Compression::kNone;
+  // Empty for kPostgres, whose rows are formatted lines.
+  std::vector<OutputColumn> columns;
 };
 
 }  // namespace mpp

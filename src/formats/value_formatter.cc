@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "common/error.h"
+#include "formats/quoting.h"
 
 namespace mpp {
 namespace {
@@ -49,9 +50,6 @@ std::optional<Cell> find_cell(const arrow::Array& values, int64_t index) {
   return find_cell(*codes.dictionary(), codes.GetValueIndex(index));
 }
 
-// The syntax that encloses a value.
-enum class Syntax : uint8_t { kField, kArray, kJson };
-
 class ValueFormatter {
  public:
   ValueFormatter(const TargetColumn& target, bool is_utc, std::string& output)
@@ -74,7 +72,7 @@ class ValueFormatter {
       throw_error(sqlstate::kBadCopyFileFormat, "the interval {} has no unit",
                   output_.substr(offset));
     if (syntax == Syntax::kArray || (syntax == Syntax::kJson && !is_json))
-      quote_suffix(offset, syntax);
+      quote_suffix(output_, offset, syntax);
   }
 
  private:
@@ -290,7 +288,7 @@ class ValueFormatter {
       if (index > 0) output_ += ',';
       const size_t offset = output_.size();
       output_ += structs.type()->field(index)->name();
-      quote_suffix(offset, Syntax::kJson);
+      quote_suffix(output_, offset, Syntax::kJson);
       output_ += ':';
       append_element(*structs.field(index), cell.index, Syntax::kJson);
     }
@@ -306,27 +304,12 @@ class ValueFormatter {
       if (index > begin) output_ += ',';
       const size_t offset = output_.size();
       append_element(*maps.keys(), index, Syntax::kJson);
-      if (output_[offset] != '"') quote_suffix(offset, Syntax::kJson);
+      if (output_[offset] != '"') quote_suffix(output_, offset, Syntax::kJson);
       output_ += ':';
       append_element(*maps.items(), index, Syntax::kJson);
     }
     output_ += '}';
     return true;
-  }
-
-  void quote_suffix(size_t offset, Syntax syntax) {
-    const std::string text = output_.substr(offset);
-    output_.resize(offset);
-    output_ += '"';
-    for (const char byte : text) {
-      if (syntax == Syntax::kJson && static_cast<uint8_t>(byte) < ' ') {
-        output_ += fmt::format("\\u{:04x}", static_cast<int>(byte));
-        continue;
-      }
-      if (byte == '"' || byte == '\\') output_ += '\\';
-      output_ += byte;
-    }
-    output_ += '"';
   }
 
   const TargetColumn& target_;

@@ -448,7 +448,8 @@ class PhysicalPlanner {
              std::same_as<AddedOperator, CopyScanOperator> ||
              std::same_as<AddedOperator, ClaimOperator> ||
              std::same_as<AddedOperator, WriteOperator> ||
-             std::same_as<AddedOperator, ExportOperator>
+             std::same_as<AddedOperator, ExportOperator> ||
+             std::same_as<AddedOperator, EncodeOperator>
   static Subplan plan_operator(AddedOperator& /*operation*/, PlanNode& node,
                                const Requirement& /*requirement*/) {
     throw_error(sqlstate::kInternalError, "operator type {} is not valid in the optimizer's input",

@@ -9,6 +9,7 @@
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/scan_plan.h"
+#include "execution/load/file_encoder.h"
 
 extern "C" {
 #include "commands/progress.h"
@@ -37,24 +38,6 @@ std::string generate_export_id() {
 
 CopyToReceiver& get_receiver(const QueryDesc& query) {
   return *reinterpret_cast<CopyToReceiver*>(query.dest);
-}
-
-// Adds rows that PostgreSQL has not seen to its counts.
-void count_copied_rows(const QueryDesc& query, const ExportReport& counts) {
-  get_receiver(query).row_count += counts.row_count;
-  query.estate->es_processed += counts.row_count;
-  pgstat_progress_incr_param(PROGRESS_COPY_TUPLES_PROCESSED, static_cast<int64>(counts.row_count));
-  pgstat_progress_incr_param(PROGRESS_COPY_BYTES_PROCESSED, static_cast<int64>(counts.byte_count));
-}
-
-// Returns null unless the rows of `query` are those of an engine scan.
-EngineScan* find_whole_query_scan(const QueryDesc& query) {
-  const PlanState* node = query.planstate;
-  const bool is_whole_query = IsA(node, CustomScanState) &&
-                              as<CustomScan>(node->plan)->methods == &kQueryScanMethods &&
-                              node->qual == nullptr && node->ps_ProjInfo == nullptr &&
-                              query.estate->es_junkFilter == nullptr;
-  return is_whole_query ? find_engine_scan(query.planstate) : nullptr;
 }
 
 void report_copied_table(Oid table_oid) {
@@ -121,16 +104,18 @@ class LineReceiver final : public BatchReceiver {
 class ExportDestination final : public RowDestination {
  public:
   // Sets `is_published` once all targets are complete.
-  ExportDestination(const CopyToStateData& state, const ExportOperator& operation,
-                    bool& is_published)
-      : state_(state), operation_(operation), is_published_(is_published) {}
+  ExportDestination(const CopyToStateData& state, const std::optional<OutputColumns>& columns,
+                    const ExportOperator& operation, bool& is_published)
+      : state_(state), columns_(columns), operation_(operation), is_published_(is_published) {}
 
   // A program would get some rows twice.
   [[nodiscard]] bool is_repeatable() const override { return false; }
 
   bool redirect_plan(QueryPlan& plan) override {
     current_header = nullptr;
-    add_line_export(plan, state_, operation_);
+    ExportOperator operation = operation_;
+    operation.header = encode_header(operation.header, operation.targets[0].encoding);
+    add_line_export(plan, state_, columns_, std::move(operation));
     return true;
   }
 
@@ -149,6 +134,7 @@ class ExportDestination final : public RowDestination {
 
  private:
   const CopyToStateData& state_;
+  const std::optional<OutputColumns>& columns_;
   const ExportOperator& operation_;
   bool& is_published_;
 };
@@ -163,6 +149,37 @@ void receive_postgres_line(void* bytes, int byte_count) {
 
 }  // namespace
 
+void count_copied_rows(const QueryDesc& query, const ExportReport& counts) {
+  get_receiver(query).row_count += counts.row_count;
+  query.estate->es_processed += counts.row_count;
+  pgstat_progress_incr_param(PROGRESS_COPY_TUPLES_PROCESSED, static_cast<int64>(counts.row_count));
+  pgstat_progress_incr_param(PROGRESS_COPY_BYTES_PROCESSED, static_cast<int64>(counts.byte_count));
+}
+
+EngineScan* find_whole_query_scan(const QueryDesc& query) {
+  const PlanState* node = query.planstate;
+  const bool is_whole_query = IsA(node, CustomScanState) &&
+                              as<CustomScan>(node->plan)->methods == &kQueryScanMethods &&
+                              node->qual == nullptr && node->ps_ProjInfo == nullptr &&
+                              query.estate->es_junkFilter == nullptr;
+  return is_whole_query ? find_engine_scan(query.planstate) : nullptr;
+}
+
+CopyToState begin_query_copy(ParseState* parse_state, const CopyStmt& statement,
+                             copy_data_dest_cb callback) {
+  const Oid table_oid = copied_table_oid;
+  CopyToState state = call_postgres([&] {
+    RawStmt* query = makeNode(RawStmt);
+    query->stmt = statement.query;
+    return BeginCopyTo(parse_state, nullptr, query, InvalidOid,
+                       callback != nullptr ? nullptr : statement.filename,
+                       callback == nullptr && statement.is_program, callback, statement.attlist,
+                       statement.options);
+  });
+  report_copied_table(table_oid);
+  return state;
+}
+
 void redirect_copied_rows(QueryDesc* query) {
   if (query->dest->mydest != DestCopyOut) return;
   const Oid table_oid = std::exchange(copied_table_oid, InvalidOid);
@@ -173,20 +190,16 @@ void redirect_copied_rows(QueryDesc* query) {
 
 void set_copied_table(Oid table_oid) { copied_table_oid = table_oid; }
 
-uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement) {
+uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
+                         FileEncoding encoding) {
   std::string export_id = generate_export_id();
-  const std::vector<CopySource> targets =
+  std::vector<CopySource> targets =
       assign_export_targets(statement.filename, statement.is_program, export_id);
   // Two exports must not both find that their programs' outputs do not exist yet.
   if (statement.is_program) lock_source_files(targets, ExclusiveLock);
-  const Oid table_oid = copied_table_oid;
-  CopyToState state = call_postgres([&] {
-    RawStmt* query = makeNode(RawStmt);
-    query->stmt = statement.query;
-    return BeginCopyTo(parse_state, nullptr, query, InvalidOid, nullptr, false,
-                       receive_postgres_line, statement.attlist, statement.options);
-  });
-  report_copied_table(table_oid);
+  CopyToState state = begin_query_copy(parse_state, statement, receive_postgres_line);
+  const std::optional<OutputColumns> columns = describe_output_columns(*state, encoding);
+  for (CopySource& target : targets) target.encoding = encoding;
   if (const char* property = find_unsupported_output_property(*state))
     throw_error(sqlstate::kFeatureNotSupported, "COPY TO with ON_NODES does not support {}",
                 property);
@@ -194,7 +207,8 @@ uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement) {
   if (scan == nullptr) refuse_coordinator_rows();
   ExportOperator operation{.targets = targets};
   bool is_published = false;
-  scan->set_destination(std::make_unique<ExportDestination>(*state, operation, is_published));
+  scan->set_destination(
+      std::make_unique<ExportDestination>(*state, columns, operation, is_published));
   current_header = &operation.header;
   const absl::Cleanup reset_header = [] { current_header = nullptr; };
   const uint64_t row_count = call_postgres([&] { return DoCopyTo(state); });

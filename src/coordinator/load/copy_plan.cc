@@ -179,6 +179,7 @@ TargetColumn describe_target(Form_pg_attribute attribute) {
   if (type_oid == BYTEAOID) column.type = TargetType::kBytea;
   if (type_oid == FLOAT8OID) column.type = TargetType::kDouble;
   if (type_oid == INTERVALOID) column.type = TargetType::kInterval;
+  if (type_oid == JSONOID || type_oid == JSONBOID) column.type = TargetType::kJson;
   if (type_oid == UUIDOID) column.type = TargetType::kUuid;
   if (type_oid == INT2OID || type_oid == INT4OID || type_oid == INT8OID) column.scale = 0;
   // The scale is a signed number of 11 bits.

@@ -8,8 +8,10 @@
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_plan.h"
+#include "coordinator/load/encoded_output.h"
 #include "coordinator/load/file_input.h"
 #include "coordinator/load/parallel_copy.h"
+#include "coordinator/load/row_reader.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
@@ -68,7 +70,11 @@ class CopyFeeder {
     });
   }
 
-  uint64_t run_copy() {
+  // `reject_table` may be null.
+  uint64_t run_copy(RejectTable* reject_table) {
+    std::optional<RowReader> reader;
+    if (reject_table != nullptr || format_.file_format == FileFormat::kJsonLines)
+      reader.emplace(state_, format_, reject_table, std::bind_front(&CopyFeeder::locate_row, this));
     CopyFeeder* const enclosing_feeder = std::exchange(current_feeder, this);
     const absl::Cleanup restore_feeder = [=] { current_feeder = enclosing_feeder; };
     const CommandId command_id = call_postgres([] { return GetCurrentCommandId(false); });
@@ -97,10 +103,22 @@ class CopyFeeder {
   }
 
  private:
+  void locate_row(RejectedRow& row) const {
+    row.file = files_ != nullptr  ? files_->locate_line(row.line_number)
+               : sources_.empty() ? state_->filename
+                                  : sources_[parallel_copy_->get_current_source()].text.c_str();
+  }
+
   static void describe_source(void* argument) {
     const auto* feeder = static_cast<CopyFeeder*>(argument);
-    if (feeder->files_ != nullptr && !feeder->state_->relname_only)
-      feeder->files_->describe_line(feeder->state_->cur_lineno);
+    if (feeder->files_ != nullptr && !feeder->state_->relname_only) {
+      uint64_t line_number = feeder->state_->cur_lineno;
+      if (const char* path = feeder->files_->locate_line(line_number)) {
+        errcontext("file \"%s\", %s " UINT64_FORMAT, path,
+                   feeder->format_.file_format == FileFormat::kParquet ? "row" : "line",
+                   line_number);
+      }
+    }
     const auto& copy = feeder->parallel_copy_;
     if (!copy || copy->get_current_source() == kCoordinatorIndex || feeder->state_->relname_only)
       return;
@@ -138,7 +156,7 @@ class CopyFeeder {
       const std::optional<uint32_t> parser_count =
           is_parquet ? std::nullopt : choose_parser_count();
       if (std::optional<QueryPlan> plan =
-              plan_copy(state_, format_, std::move(sources_), chunk_bytes, parser_count)) {
+              plan_copy(state_, format_, sources_, chunk_bytes, parser_count)) {
         parallel_copy_.emplace(state_, std::move(*plan), input_ ? &*input_ : nullptr,
                                std::exchange(bytes_, {}), files_);
         return;
@@ -282,6 +300,14 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
       parse_state, relation, filter, has_callback ? nullptr : statement.filename,
       statement.is_program && !reads_on_nodes, has_callback ? supply_binary_header : nullptr,
       statement.attlist, statement.options);
+  std::optional<RejectTable> reject_table;
+  if (file_options.reject_table != nullptr) {
+    if (state->opts.on_error != COPY_ON_ERROR_IGNORE) {
+      ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+              errmsg("COPY REJECT_TABLE requires ON_ERROR to be set to IGNORE"));
+    }
+    reject_table.emplace(file_options.reject_table);
+  }
   // The arrays that these formats produce spell a missing element as NULL.
   const bool overrides_setting = file_options.format != FileFormat::kPostgres && !Array_nulls;
   const int nest_level = overrides_setting ? NewGUCNestLevel() : 0;
@@ -294,18 +320,20 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
       sources =
           assign_import_sources(statement.filename, statement.is_program, node_options.input_count);
     for (CopySource& source : sources)
-      source.compression = file_options.get_compression(source.text);
+      source.encoding.compression = file_options.get_compression(source.text);
     lock_source_files(sources, ShareLock);
     const CopyFormat format = describe_copy_format(state, file_options.format);
     std::unique_ptr<FileInput> files;
     if (file_options.needs_file_input)
       files = std::make_unique<FileInput>(state, statement.filename, format, file_options);
-    const uint64_t copied_row_count = CopyFeeder(state, format, sources, files.get()).run_copy();
+    const uint64_t copied_row_count = CopyFeeder(state, format, sources, files.get())
+                                          .run_copy(reject_table ? &*reject_table : nullptr);
     unlock_source_files(sources, ShareLock);
     return copied_row_count;
   });
   if (overrides_setting) AtEOXact_GUC(true, nest_level);
   EndCopyFrom(state);
+  if (reject_table) reject_table->insert_rows();
   table_close(relation, NoLock);
   return row_count;
 }
@@ -353,12 +381,13 @@ Node* make_table_query(ParseState* parse_state, const CopyStmt& statement, Relat
 
 // As try_copy_from(). Replaces a distributed table in `statement` with a query.
 std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
-                                    ParseState* parse_state) {
+                                    const FileOptions& file_options, ParseState* parse_state) {
   if (!has_source_privilege(statement)) return std::nullopt;
+  const bool is_encoded = !file_options.is_plain();
   Oid table_oid = InvalidOid;
   if (statement.relation != nullptr) {
     Relation relation = table_openrv(statement.relation, AccessShareLock);
-    if (writes_on_nodes || is_distributed_table(relation)) {
+    if (writes_on_nodes || is_encoded || is_distributed_table(relation)) {
       table_oid = RelationGetRelid(relation);
       statement.query = make_table_query(parse_state, statement, relation);
       statement.relation = nullptr;
@@ -368,9 +397,13 @@ std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
     table_close(relation, NoLock);
   }
   set_copied_table(table_oid);
-  if (!writes_on_nodes) return std::nullopt;
-  require_file_or_program(statement);
-  return call_cpp([&] { return export_on_nodes(parse_state, statement); });
+  if (!writes_on_nodes && !is_encoded) return std::nullopt;
+  if (writes_on_nodes) require_file_or_program(statement);
+  return call_cpp([&] {
+    const FileEncoding encoding{file_options.format, *file_options.compression};
+    return writes_on_nodes ? export_on_nodes(parse_state, statement, encoding)
+                           : export_encoded_rows(parse_state, statement, encoding);
+  });
 }
 
 }  // namespace
@@ -386,8 +419,9 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
     ParseState* parse_state = make_parsestate(nullptr);
     parse_state->p_sourcetext = call.query_text;
     if (const auto row_count =
-            statement.is_from ? try_copy_from(statement, node_options, file_options, parse_state)
-                              : try_copy_to(statement, node_options.is_on_nodes, parse_state)) {
+            statement.is_from
+                ? try_copy_from(statement, node_options, file_options, parse_state)
+                : try_copy_to(statement, node_options.is_on_nodes, file_options, parse_state)) {
       if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, *row_count);
       CommandCounterIncrement();
       return;

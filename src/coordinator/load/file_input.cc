@@ -175,13 +175,12 @@ bool FileInput::is_repeated_header(std::string_view line) {
       "", "Load files with other columns in a separate statement.");
 }
 
-void FileInput::describe_line(uint64_t line_number) const {
+const char* FileInput::locate_line(uint64_t& line_number) const {
   const auto next_offset = std::ranges::lower_bound(line_offsets_, line_number);
-  if (next_offset == line_offsets_.begin()) return;
+  if (next_offset == line_offsets_.begin()) return nullptr;
   const size_t index = next_offset - line_offsets_.begin() - 1;
-  errcontext("file \"%s\", %s " UINT64_FORMAT, files_[index].path.c_str(),
-             options_.format == FileFormat::kParquet ? "row" : "line",
-             line_number - line_offsets_[index] + files_[index].omitted_line_count);
+  line_number += files_[index].omitted_line_count - line_offsets_[index];
+  return files_[index].path.c_str();
 }
 
 }  // namespace mpp

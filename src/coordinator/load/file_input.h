@@ -22,8 +22,9 @@ class FileInput final : public InputStream {
   // For Parquet, an alternative to read_bytes(); see ParquetChunker.
   std::optional<CopyChunk> read_parquet_chunk(bool may_pack);
   [[nodiscard]] uint64_t get_file_byte_count() const { return file_byte_count_; }
-  // Calls errcontext() with the file and the position of the input's line `line_number`.
-  void describe_line(uint64_t line_number) const;
+  // Returns the file with the input's line `line_number`, and makes that number relative to the
+  // file. Returns null before the first line.
+  const char* locate_line(uint64_t& line_number) const;
 
  private:
   // Returns false after the last file.

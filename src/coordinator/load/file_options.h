@@ -1,6 +1,6 @@
 #pragma once
 
-// The options and file names of COPY FROM that PostgreSQL does not know.
+// The options and file names of COPY that PostgreSQL does not know.
 
 #include <string_view>
 #include <vector>
@@ -16,15 +16,17 @@ namespace mpp {
 
 struct FileOptions {
   FileFormat format = FileFormat::kPostgres;
-  // Without it, the suffix of each file decides.
+  // Without it, the suffix of each file decides. COPY TO always has it.
   std::optional<Compression> compression;
+  const char* reject_table = nullptr;
   // Whether the session reads a file that PostgreSQL cannot.
   bool needs_file_input = false;
 
   // Whether PostgreSQL knows all options.
   [[nodiscard]] bool is_plain() const {
     return format == FileFormat::kPostgres &&
-           compression.value_or(Compression::kNone) == Compression::kNone && !needs_file_input;
+           compression.value_or(Compression::kNone) == Compression::kNone && !needs_file_input &&
+           reject_table == nullptr;
   }
   [[nodiscard]] Compression get_compression(std::string_view path) const;
 };

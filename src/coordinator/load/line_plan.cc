@@ -5,7 +5,6 @@
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/query/binder/function_shippability.h"
-#include "coordinator/query/binder/text_output.h"
 #include "coordinator/query/node_assignment.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
@@ -14,7 +13,6 @@
 #include "postgres/datum_conversion.h"
 
 extern "C" {
-#include "catalog/pg_collation.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
@@ -23,16 +21,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-Expression make_output_call(Expression value, const CallBuilder& calls) {
-  if (std::optional<Expression> text = convert_to_text(value, calls)) return std::move(*text);
-  Node* argument = make_argument_parameter(0, value.type.postgres_oid, InvalidOid);
-  CoerceViaIO* cast = call_postgres([] { return makeNode(CoerceViaIO); });
-  cast->arg = as<Expr>(argument);
-  cast->resulttype = TEXTOID;
-  cast->resultcollid = C_COLLATION_OID;
-  return make_postgres_call(as_node(cast), {std::move(value)});
-}
 
 // PostgreSQL converts each field before it escapes it. The order makes no difference, because only
 // client-only encodings convert another character to ASCII bytes.
@@ -110,6 +98,31 @@ bool add_sorted_lines(QueryPlan& plan, Expression line) {
   return true;
 }
 
+std::vector<Expression> make_output_values(const QueryPlan& plan, const CopyToStateData& state,
+                                           const std::optional<OutputColumns>& columns) {
+  return columns ? columns->make_expressions(plan) : std::vector{make_line(plan, state)};
+}
+
+// Returns the columns of the EncodeOperator.
+std::vector<ColumnId> add_encoder(QueryPlan& plan, PlanStack& stack, std::vector<Expression> values,
+                                  const FileEncoding& encoding) {
+  ProjectOperator project;
+  std::vector<ColumnId> columns;
+  for (Expression& value : values) {
+    columns.push_back(plan.add_column(value.type));
+    project.expressions.push_back({columns.back(), std::move(value)});
+  }
+  stack.add_operator(std::move(project), columns);
+  columns = {plan.add_column(kTextType), plan.add_column({TypeId::kInt64})};
+  stack.add_operator(EncodeOperator{encoding}, columns);
+  return columns;
+}
+
+bool has_coordinator_value(const std::vector<Expression>& values) {
+  return std::ranges::any_of(values,
+                             [](const Expression& value) { return is_coordinator_only(value); });
+}
+
 }  // namespace
 
 const char* find_unsupported_output_property(const CopyToStateData& state) {
@@ -131,17 +144,35 @@ bool add_line_formatting(QueryPlan& plan, const CopyToStateData& state) {
   return true;
 }
 
-void add_line_export(QueryPlan& plan, const CopyToStateData& state, ExportOperator operation) {
-  Expression line = make_line(plan, state);
+bool add_part_encoding(QueryPlan& plan, const CopyToStateData& state,
+                       const std::optional<OutputColumns>& columns, const FileEncoding& encoding) {
+  std::vector<Expression> values = make_output_values(plan, state, columns);
+  if (has_coordinator_value(values) || is_sorted_in_session(plan.root)) return false;
+  const std::optional<std::vector<NodeIndex>> senders = remove_gather(plan.root);
+  if (!senders) return false;
+  PlanStack stack(plan, std::move(plan.root), *senders);
+  stack.add_exchange({.receivers = {kCoordinatorIndex}},
+                     add_encoder(plan, stack, std::move(values), encoding));
+  plan.root = std::move(stack.get_top());
+  return true;
+}
+
+void add_line_export(QueryPlan& plan, const CopyToStateData& state,
+                     const std::optional<OutputColumns>& columns, ExportOperator operation) {
+  std::vector<Expression> values = make_output_values(plan, state, columns);
   assign_plan_to_leaders(plan);
   std::optional<std::vector<NodeIndex>> senders;
-  if (!is_coordinator_only(line)) senders = remove_gather(plan.root);
+  if (!has_coordinator_value(values)) senders = remove_gather(plan.root);
   PlanStack stack(plan, std::move(plan.root), senders.value_or(std::vector{kCoordinatorIndex}));
-  const ColumnId line_column = add_line_column(plan, stack, std::move(line));
+  const FileEncoding& encoding = operation.targets[0].encoding;
+  const std::vector<ColumnId> output_columns =
+      columns || encoding.compression != Compression::kNone
+          ? add_encoder(plan, stack, std::move(values), encoding)
+          : std::vector{add_line_column(plan, stack, std::move(values[0]))};
   // A node without rows must replace its file too, which may be from an earlier export.
   if (const std::vector<NodeIndex> nodes = list_source_nodes(operation.targets);
       stack.get_nodes() != nodes)
-    stack.add_exchange({.kind = ExchangeKind::kConsolidate, .receivers = nodes}, {line_column});
+    stack.add_exchange({.kind = ExchangeKind::kConsolidate, .receivers = nodes}, output_columns);
   stack.add_operator(std::move(operation), {});
   stack.add_exchange({.receivers = {kCoordinatorIndex}}, {});
   plan.root = std::move(stack.get_top());

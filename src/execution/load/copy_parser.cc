@@ -7,6 +7,7 @@
 #include "execution/load/binary_parsers.h"
 #include "execution/load/copy_lines.h"
 #include "execution/load/copy_tokenizer.h"
+#include "execution/load/json_lines.h"
 #include "execution/load/parquet_columns.h"
 #include "execution/load/violation_finder.h"
 
@@ -387,7 +388,9 @@ ParsedChunk parse_chunk(CopyChunk chunk, const CopyScanOperator& scan,
   const std::vector<CopyField>& fields = scan.fields;
   ChunkReport report{
       .sequence = chunk.sequence, .line_end = chunk.line_end, .byte_count = chunk.bytes.size()};
-  const TokenizedChunk tokens = tokenize_chunk(std::move(chunk), format, fields);
+  const TokenizedChunk tokens = format.file_format == FileFormat::kJsonLines && !fields.empty()
+                                    ? tokenize_json_lines(std::move(chunk), format)
+                                    : tokenize_chunk(std::move(chunk), format, fields);
   report.line_count = tokens.line_count;
   Batch rows{.row_count = tokens.row_count};
   std::vector<uint8_t> is_deferred(tokens.row_count);

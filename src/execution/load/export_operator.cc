@@ -48,6 +48,12 @@ class Export final : public PhysicalOperator {
 
     void write(Batch batch) override {
       const Vector lines = flatten_vector(batch.columns[0]);
+      if (batch.columns.size() > 1) {
+        for (const auto part : std::span(lines.get_values<std::string_view>(), batch.row_count))
+          owner_.queue_bytes(std::string(part));
+        owner_.row_count_ += count_encoded_rows(batch);
+        return;
+      }
       std::string bytes;
       bytes.reserve(lines.get_byte_count());
       for (const auto line : std::span(lines.get_values<std::string_view>(), batch.row_count))

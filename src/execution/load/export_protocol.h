@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "common/vector.h"
 
 namespace mpp {
 
@@ -38,5 +39,13 @@ struct ExportReport {
   // The failure of kWithdraw. It does not fail the query, so that the session can wait for kClose.
   std::optional<ErrorInfo> error;
 };
+
+// Returns the number of rows in `parts`, a batch of an EncodeOperator.
+inline uint64_t count_encoded_rows(const Batch& parts) {
+  uint64_t row_count = 0;
+  for (uint32_t index = 0; index < parts.row_count; ++index)
+    row_count += std::get<int64_t>(parts.columns[1].get_value(index));
+  return row_count;
+}
 
 }  // namespace mpp

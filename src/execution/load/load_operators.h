@@ -17,6 +17,9 @@ std::unique_ptr<PhysicalOperator> make_write_operator(const SliceContext& slice,
 std::unique_ptr<PhysicalOperator> make_export_operator(const SliceContext& slice,
                                                        const PlanNode& node,
                                                        InputRequirements requirements);
+std::unique_ptr<PhysicalOperator> make_encode_operator(const SliceContext& slice,
+                                                       const PlanNode& node,
+                                                       InputRequirements requirements);
 
 inline Address get_session_address(const SliceContext& slice) {
   return {kCoordinatorIndex, slice.query.environment.query_id.session_id};

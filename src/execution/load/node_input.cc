@@ -66,10 +66,10 @@ void NodeInput::read_input() {
     });
   }
   std::unique_ptr<InputStream> input = std::make_unique<ExternalInput>(stream);
-  const bool is_compressed = source_.compression != Compression::kNone;
+  const bool is_compressed = source_.encoding.compression != Compression::kNone;
   if (is_compressed)
-    input =
-        load_arrow_module().decompress_stream(std::move(input), source_.compression, source_.text);
+    input = load_arrow_module().decompress_stream(std::move(input), source_.encoding.compression,
+                                                  source_.text);
   CopyChunker chunker(scan_.format, scan_.chunk_bytes, max_field_bytes_, {}, is_compressed);
   queue_chunks(export_id, [&] {
     return chunker.read_chunk(std::bind_front(&InputStream::read_bytes, input.get()));

@@ -4,6 +4,7 @@
 #include "common/fault_point.h"
 #include "common/thread.h"
 #include "execution/load/external_stream.h"
+#include "execution/load/file_encoder.h"
 
 namespace mpp {
 namespace {
@@ -98,9 +99,12 @@ bool NodeOutput::try_step(ExportStep step, ExportReport& report) {
 
 void NodeOutput::write_output() {
   ExternalStream stream(target_, is_stopped_);
+  FileAssembler assembler(target_.encoding);
   for (ExportStep step = ExportStep::kInitial; step != ExportStep::kClose;) {
-    while (const std::optional<std::string> bytes = wait_for_work()) stream.write_bytes(*bytes);
+    while (const std::optional<std::string> bytes = wait_for_work())
+      stream.write_bytes(assembler.add_part(*bytes));
     step = get_requested_step();
+    if (step == ExportStep::kFlush) stream.write_bytes(assembler.finish_file());
     ExportReport report = run_step(step, stream);
     {
       const MutexLock lock(mutex_);

@@ -21,7 +21,7 @@ class NodeOutput {
   NodeOutput(const CopySource& target, WakeCallback wake);
   ~NodeOutput();
 
-  // Precondition: kOpen is complete.
+  // Precondition: kOpen is complete, and `bytes` is a part for FileAssembler.
   void queue_bytes(std::string bytes);
   // These two throw the Error of a step that has failed.
   [[nodiscard]] bool has_room() const;

@@ -46,6 +46,8 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
     factory = make_write_operator;
   } else if (is_operator<ExportOperator>(node)) {
     factory = make_export_operator;
+  } else if (is_operator<EncodeOperator>(node)) {
+    factory = make_encode_operator;
   }
   return factory(slice, node, std::move(requirements));
 }

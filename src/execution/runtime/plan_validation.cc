@@ -240,10 +240,25 @@ class NodeValidator {
   void check_operator(const ExportOperator& operation) {
     check_child_count(1);
     const std::vector<ColumnId>& columns = node_.children[0].output_columns;
-    require(columns.size() == 1 && std::ranges::max(processes_) < operation.targets.size(),
-            "an export does not have one column, or a target for each process");
+    require(!columns.empty() && std::ranges::max(processes_) < operation.targets.size(),
+            "an export does not have a column, or a target for each process");
     check_representation(TypeId::kText, columns[0]);
     available_columns_.clear();
+  }
+  void check_operator(const EncodeOperator& encode) {
+    check_child_count(1);
+    const std::vector<ColumnId>& columns = node_.children[0].output_columns;
+    const std::vector<OutputColumn>& outputs = encode.encoding.columns;
+    require(
+        columns.size() == std::max<size_t>(outputs.size(), 1) && node_.output_columns.size() == 2,
+        "an encoder has a wrong number of columns");
+    for (size_t index = 0; index < columns.size(); ++index)
+      check_representation(outputs.empty() ? TypeId::kText : outputs[index].type_id,
+                           columns[index]);
+    available_columns_.clear();
+    define_columns(node_.output_columns);
+    check_representation(TypeId::kText, node_.output_columns[0]);
+    check_integer_columns({node_.output_columns[1]});
   }
   void check_operator(const FilterOperator& filter) const {
     check_child_count(1);

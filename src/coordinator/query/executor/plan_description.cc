@@ -267,6 +267,7 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
           },
           [&](const CopyScanOperator&) -> Description { return {"Copy Scan"}; },
           [&](const ExportOperator&) -> Description { return {"Export"}; },
+          [&](const EncodeOperator&) -> Description { return {"Encode"}; },
           [&](const ClaimOperator&) -> Description { return {"Claim Rows"}; },
           [&](const WriteOperator& write) -> Description {
             return {write.claimed_input ? "Write Changes" : "Insert"};

@@ -1,0 +1,136 @@
+#include "coordinator/load/output_columns.h"
+
+#include <set>
+
+#include "common/decimal.h"
+#include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/text_output.h"
+#include "coordinator/query/query_settings.h"
+#include "planner/plan_tree.h"
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "catalog/pg_collation.h"
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "nodes/makefuncs.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Sets the type of `column`, unless Parquet stores the values as text.
+void choose_parquet_type(Type type, OutputColumn& column) {
+  if (type.id == TypeId::kNumeric) {
+    // A negative scale is a large number here.
+    column.precision = (type.modifier - VARHDRSZ) >> 16;
+    column.scale = (type.modifier - VARHDRSZ) & 0x7FF;
+    if (type.modifier < 0 || column.precision > kMaxDecimalDigits ||
+        column.scale > column.precision)
+      return;
+  }
+  if (type.id == TypeId::kInterval || type.id == TypeId::kBpchar) return;
+  if (type.id != TypeId::kOpaque || type.postgres_oid == BYTEAOID) column.type_id = type.id;
+}
+
+bool needs_to_json(Type type) {
+  if (type.id == TypeId::kDate || type.id == TypeId::kTimestamp || type.id == TypeId::kTimestampTz)
+    return DateStyle != USE_ISO_DATES;
+  return call_postgres(
+      [&] { return type_is_array(type.postgres_oid) || type_is_rowtype(type.postgres_oid); });
+}
+
+Node* make_to_json_call(Oid type_oid) {
+  Node* argument = make_argument_parameter(0, type_oid, InvalidOid);
+  return call_postgres([&] {
+    return as_node(makeFuncExpr(F_TO_JSON, JSONOID, lappend(NIL, argument), InvalidOid, InvalidOid,
+                                COERCE_EXPLICIT_CALL));
+  });
+}
+
+}  // namespace
+
+Expression make_output_call(Expression value, const CallBuilder& calls) {
+  if (std::optional<Expression> text = convert_to_text(value, calls)) return std::move(*text);
+  Node* argument = make_argument_parameter(0, value.type.postgres_oid, InvalidOid);
+  CoerceViaIO* cast = call_postgres([] { return makeNode(CoerceViaIO); });
+  cast->arg = as<Expr>(argument);
+  cast->resulttype = TEXTOID;
+  cast->resultcollid = C_COLLATION_OID;
+  return make_postgres_call(as_node(cast), {std::move(value)});
+}
+
+OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encoding) {
+  if (GetDatabaseEncoding() != PG_UTF8)
+    throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires a database in UTF8");
+  TupleDesc descriptor = state.query->tupDesc;
+  if (descriptor->natts == 0)
+    throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires at least one column");
+  std::set<std::string> names;
+  for (int index = 0; index < descriptor->natts; ++index) {
+    Form_pg_attribute attribute = TupleDescAttr(descriptor, index);
+    OutputColumn& output = encoding.columns.emplace_back(OutputColumn{NameStr(attribute->attname)});
+    if (!names.insert(output.name).second) {
+      throw Error(sqlstate::kFeatureNotSupported,
+                  fmt::format("the query has two columns named \"{}\"", output.name), "",
+                  "Rename one with AS.");
+    }
+    const Type type = get_engine_type(attribute->atttypid, attribute->atttypmod);
+    output.is_json = type.postgres_oid == JSONOID || type.postgres_oid == JSONBOID;
+    Conversion conversion = Conversion::kOutputFunction;
+    if (encoding.format == FileFormat::kParquet) {
+      choose_parquet_type(type, output);
+      if (output.type_id == type.id) conversion = Conversion::kNone;
+    } else {
+      if (needs_to_json(type)) conversion = Conversion::kToJson;
+      output.is_json |= conversion == Conversion::kToJson || is_integer(type.id) ||
+                        is_float(type.id) || type.id == TypeId::kNumeric ||
+                        type.id == TypeId::kBool;
+    }
+    Column& column = columns_.emplace_back(Column{type, conversion, DatumConverter(type)});
+    call_postgres([&] {
+      Oid function_oid = F_TO_JSON;
+      bool is_varlena = false;
+      if (conversion != Conversion::kToJson)
+        getTypeOutputInfo(type.postgres_oid, &function_oid, &is_varlena);
+      fmgr_info(function_oid, &column.function);
+    });
+    if (conversion == Conversion::kToJson)
+      column.function.fn_expr = make_to_json_call(type.postgres_oid);
+  }
+}
+
+std::vector<Expression> OutputColumns::make_expressions(const QueryPlan& plan) const {
+  const CallBuilder calls(capture_session_settings());
+  std::vector<Expression> values;
+  for (const Column& column : columns_) {
+    Expression value = make_column(plan.root.output_columns.at(values.size()), column.type);
+    if (column.conversion == Conversion::kToJson)
+      value = make_postgres_call(column.function.fn_expr, {std::move(value)});
+    if (column.conversion != Conversion::kNone) value = make_output_call(std::move(value), calls);
+    values.push_back(std::move(value));
+  }
+  return values;
+}
+
+void OutputColumns::append_row(TupleTableSlot* slot, BatchBuilder& rows) {
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    Column& column = columns_[index];
+    const Datum datum = slot->tts_values[index];
+    if (column.conversion == Conversion::kNone || slot->tts_isnull[index]) {
+      column.converter.append_datum(rows.get_column(index), datum, slot->tts_isnull[index]);
+      continue;
+    }
+    rows.get_column(index).append_string(call_postgres([&] {
+      return column.conversion == Conversion::kToJson
+                 ? TextDatumGetCString(FunctionCall1(&column.function, datum))
+                 : OutputFunctionCall(&column.function, datum);
+    }));
+  }
+  rows.end_row();
+}
+
+}  // namespace mpp

@@ -1,0 +1,83 @@
+"""COPY FROM with FORMAT jsonl."""
+
+import gzip
+import json
+import random
+
+import psycopg
+import pytest
+
+
+@pytest.fixture(params=["16B", "256kB"], ids=["nodes", "coordinator"])
+def loader(connection, request):
+    connection.execute(f"SET mpp.copy_chunk_size = '{request.param}'")
+    return connection
+
+
+def load_lines(connection, text, options=""):
+    with connection.cursor().copy(f"COPY t FROM STDIN (FORMAT jsonl {options})") as copy:
+        copy.write(text)
+
+
+def make_json(generator, depth):
+    kind = generator.randrange(3 if depth else 1)
+    if kind == 0:
+        return generator.choice([None, True, -7, 2**70, 1.5e300, "", "null", 'é"\\\n\x01{,😀'])
+    values = [make_json(generator, depth - 1) for _ in range(generator.randrange(3))]
+    return values if kind == 1 else {f'"{index}': value for index, value in enumerate(values)}
+
+
+def test_values_equal_those_of_jsonb_populate_record(loader):
+    generator = random.Random(1)
+    loader.execute("CREATE TABLE t (id int, j jsonb, s text, a text[], m int[], d date, b bool)")
+    rows = []
+    for index in range(300):
+        items = {
+            "j": make_json(generator, 3),
+            "unused": make_json(generator, 3),
+            "s": generator.choice([None, "", "\\N", "a\tb\\.\r\n", 12, False]),
+            "a": [generator.choice([None, "NULL", '"\\', "", 1]) for _ in range(index % 3)],
+            "m": [[1, None], [3, index]],
+            "d": "2024-02-29",
+            "b": index % 2 == 0,
+        }.items()
+        rows.append(dict([*generator.sample(list(items), 5), ("id", index)]))
+    load_lines(loader, "\n".join(json.dumps(row, ensure_ascii=row["id"] < 150) for row in rows))
+    query = "SELECT r::text FROM jsonb_populate_recordset(NULL::t, %s::jsonb) r"
+    expected_rows = loader.execute(query, [json.dumps(rows)]).fetchall()
+    assert loader.execute("SELECT t::text FROM t ORDER BY id").fetchall() == expected_rows
+
+
+def test_files_as_users_save_them(loader, directory):
+    loader.execute("CREATE TABLE t (id int, amount numeric)")
+    content = (
+        b'\xef\xbb\xbf{"ID": 1}\r\n\r\n \r\n{"Id": 7, "id": 2, "amount": 12345678901234567.10}'
+    )
+    (directory / "f.gz").write_bytes(gzip.compress(content))
+    loader.execute(f"COPY t FROM '{directory}/*.gz' (FORMAT jsonl)")
+    load_lines(loader, content)
+    rows = loader.execute("SELECT t::text FROM t ORDER BY id").fetchall()
+    assert rows == [("(1,)",)] * 2 + [("(2,12345678901234567.10)",)] * 2
+
+
+@pytest.mark.parametrize(
+    "line, message",
+    [
+        ('{"id": 1', "invalid JSON at byte"),
+        ('{"id": 1} {"id": 2}', "invalid JSON at byte"),
+        ('[{"id": 1}]', "not a JSON object"),
+        ("null", "not a JSON object"),
+        ('{"id": 1, "id": 2}', 'two keys for column "id"'),
+        ('{"key": 1}', "no key of the JSON object"),
+        ('{"id": "1\\u0000"}', "cannot be converted to text"),
+        ('{"id": 1.5}', "invalid input syntax for type integer"),
+    ],
+)
+def test_invalid_line(loader, line, message):
+    loader.execute("CREATE TABLE t (id int)")
+    text = '{"id": 1}\n' * 3 + line + '\n{"id": 2}\n'
+    with pytest.raises(psycopg.errors.DataError, match=message) as error:
+        load_lines(loader, text)
+    assert "line 4" in error.value.diag.context
+    load_lines(loader, text, ", ON_ERROR ignore")
+    assert loader.execute("SELECT sum(id) FROM t").fetchone() == (5,)
