@@ -31,6 +31,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The catalog of copies and incremental views](derived-catalog.md)
 - [Maintaining copies and incremental views](view-maintenance.md)
 - [Reading a copy with its difference](reading-copies.md)
+- [Why copies gained little, and a copy that a join prunes](sorted-copies.md)
 - [Edge cases of copies](copy-edge-cases.md)
 - [UPDATE, DELETE and row locks](row-locks.md)
 - [Commit, recovery and replaced disks](commit-and-recovery.md)

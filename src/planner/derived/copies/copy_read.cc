@@ -14,9 +14,8 @@ constexpr double kChangeScanCost = 100'000;
 // Finding a changed row; sending and applying one that passes the filters.
 constexpr double kChangedRowCost = 5;
 constexpr double kDifferenceRowCost = 200;
-// An identity that follows the table's order has no index, and late rows put it within the bounds
-// of many row groups.
-constexpr double kIdentityLookupCost = 5 * kKeyLookupCost;
+// For each row of the source; see estimate_identity_lookup_cost().
+constexpr double kUnindexedIdentityCost = 0.005;
 // With more identities, a lookup tests the identity column of every row of the source.
 constexpr double kMaxIndexedIdentityCount = 256;
 constexpr double kIdentityTestCost = 2;
@@ -38,6 +37,18 @@ ScanLayout describe_copy_layout(const CopyCandidate& copy, const ScanOperator& s
     layout.correlated_columns = describe_table_layout(scan, table).correlated_columns;
   }
   return layout;
+}
+
+// A serial key that roughly follows the table's sort order has no index. Late rows put each of its
+// values within the bounds of about 1% of the row groups.
+double estimate_identity_lookup_cost(const CopyCandidate& copy, const ScanOperator& scan,
+                                     const TableInfo& table) {
+  const ColumnSchema& identity =
+      copy.sources.at(scan.table_index).columns[copy.identity_indexes.front()];
+  const bool may_lack_index = copy.identity_indexes.size() == 1 && identity.column_number > 0 &&
+                              is_integer(identity.type.id) && !table.sort_columns.empty() &&
+                              table.sort_columns.front() != identity.column_number;
+  return kKeyLookupCost + (may_lack_index ? kUnindexedIdentityCost * table.row_count : 0);
 }
 
 }  // namespace
@@ -96,7 +107,7 @@ double estimate_copy_read_cost(const CopyRead& read, const ScanOperator& scan,
   if (!read.is_lookup) return cost;
   return cost + CostModel::kStreamCost * input.node_count +
          (stored.row_count <= kMaxIndexedIdentityCount
-              ? kIdentityLookupCost * stored.row_count
+              ? estimate_identity_lookup_cost(*read.copy, scan, table) * stored.row_count
               : kIdentityTestCost * table.row_count +
                     input.node_count *
                         CostModel::get_transfer_cost({stored.row_count, sizeof(int64_t)}));
