@@ -25,8 +25,14 @@ WEIGHT_DIFFERENCE = get_weight(0) - get_weight(1)
 CHANGES = {
     (0, 1): {"weighted_balance": 5 * WEIGHT_DIFFERENCE, "version": 2, "heap_total": 7},
     (0, 2): {"replicated_total": 3 * ACCOUNTS_PER_WRITER},
-    (0, 3): {"entry_count": 2, "entry_amount": 20, "weighted_entry_amount": 40},
-    (0, 4): {"entry_amount": 2, "weighted_entry_amount": 4},
+    (0, 3): {
+        "entry_count": 2,
+        "entry_amount": 20,
+        "weighted_entry_amount": 40,
+        "joined_entry_count": 2,
+        "joined_entry_amount": 40,
+    },
+    (0, 4): {"entry_amount": 2, "weighted_entry_amount": 4, "joined_entry_amount": 4},
     (1, 1): {"weighted_balance": 2 * WEIGHT_DIFFERENCE, "version": 2},
     (1, 2): {},
 }
