@@ -165,3 +165,22 @@ def test_input_checks_match_postgresql(oracle):
         query = f"SELECT pg_input_is_valid(input, '{type_name}') FROM inputs"
         oracle.assert_same_error(query)
         oracle.assert_same_result(f"{query} WHERE input = 'absent'")
+
+
+@pytest.mark.parametrize(
+    "build_side",
+    [
+        "SELECT id, gen_random_uuid() AS token FROM samples",
+        "SELECT id, id AS token FROM samples WHERE random() < 0.5",
+    ],
+)
+def test_join_table_with_random_values_is_not_cached(connection, build_side):
+    connection.execute(
+        """CREATE TABLE samples (id int PRIMARY KEY);
+        INSERT INTO samples SELECT generate_series(0, 99);
+        CREATE TABLE events WITH (mpp.distributed_by = 'id') AS
+          SELECT number % 100 AS id FROM generate_series(1, 100000) number;
+        ANALYZE samples, events"""
+    )
+    query = f"SELECT DISTINCT token FROM ({build_side}) JOIN events USING (id)"
+    assert len({frozenset(connection.execute(query)) for _ in range(4)}) == 4

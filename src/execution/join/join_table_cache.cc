@@ -57,16 +57,17 @@ class DefinitionWriter {
   }
 
   bool write_expressions(std::vector<Expression> expressions) {
-    bool is_native = true;
+    bool is_cacheable = true;
     for (Expression& root : expressions) {
       visit_expression(root, [&](Expression& expression) {
-        is_native = is_native && expression.kind != ExpressionKind::kPostgresCall;
+        is_cacheable = is_cacheable && expression.kind != ExpressionKind::kPostgresCall &&
+                       !expression.is_volatile;
         if (expression.kind != ExpressionKind::kColumn) return;
         expression.column_id = renumber_column(expression.column_id);
       });
     }
     writer_.write(expressions);
-    return is_native;
+    return is_cacheable;
   }
 
   ByteWriter writer_;
