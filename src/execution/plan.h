@@ -337,6 +337,8 @@ struct ExchangeOperator {
   // The rows are a copy's difference, or the identities that a lookup has found in a copy.
   // Exceeding `max_row_count` then raises kCopyLimitExceeded.
   bool is_for_copy = false;
+  // With `is_for_copy`: the lowest mpp.memory_limit of the data nodes, which bounds the rows' size.
+  uint64_t receiver_memory_bytes = UINT64_MAX;
 };
 
 namespace sqlstate {

@@ -93,6 +93,8 @@ struct OptimizerInput {
   uint32_t consolidated_node_count = 0;
   // Sending a byte between data nodes costs far more than copying it.
   bool are_sent_bytes_costly = false;
+  // The lowest mpp.memory_limit of the data nodes.
+  uint64_t node_memory_bytes = UINT64_MAX;
   SelectivityEstimator* estimator = nullptr;
 };
 

@@ -277,7 +277,8 @@ class SenderOperator final : public ExchangeSender {
       constexpr size_t kMemoryLimitDivisor = 16;
       state_.difference_byte_counts = std::vector<std::atomic<size_t>>(exchange.receivers.size());
       state_.max_difference_byte_count =
-          slice.get_operator_context(node).memory_budget.get_root_limit_bytes() /
+          std::min<size_t>(slice.get_operator_context(node).memory_budget.get_root_limit_bytes(),
+                           exchange.receiver_memory_bytes) /
           kMemoryLimitDivisor / exchange.senders.size();
     }
     std::vector<Address> receivers = get_remote_addresses(environment, state_.receivers);

@@ -12,9 +12,12 @@
 
 namespace mpp {
 
+// In the order in which the builder runs them.
 enum class BuilderTask : uint8_t {
   kNone,
-  kRefresh,  // An advance, or else a build.
+  // The next two advance the table if it has become usable, and otherwise build it.
+  kBuild,
+  kAdvance,
   kFold,
 };
 

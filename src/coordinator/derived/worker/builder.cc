@@ -1,5 +1,7 @@
 // The worker that runs the long tasks of one database, and exits when none is left.
 
+#include <map>
+
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
@@ -9,10 +11,7 @@
 namespace mpp {
 namespace {
 
-// Returns false if the table has no task.
-bool run_requested_task(Oid object_oid) {
-  const BuilderTask task = get_derived_activity(object_oid).builder_task;
-  if (task == BuilderTask::kNone) return false;
+void run_task(Oid object_oid, BuilderTask task) {
   // Applies a changed configuration.
   wait_for_work(std::chrono::milliseconds(0));
   const bool is_fold = task == BuilderTask::kFold;
@@ -23,12 +22,23 @@ bool run_requested_task(Oid object_oid) {
   });
   update_derived_activity(
       object_oid, [](DerivedActivity& activity) { activity.builder_task = BuilderTask::kNone; });
-  return true;
+}
+
+// Returns the most urgent task that any table has, and the tables that have it.
+std::pair<BuilderTask, std::vector<Oid>> list_urgent_tasks() {
+  std::map<BuilderTask, std::vector<Oid>> oids_by_task;
+  for (const Oid object_oid : try_list_derived_oids().value_or(std::vector<Oid>()))
+    oids_by_task[get_derived_activity(object_oid).builder_task].push_back(object_oid);
+  oids_by_task.erase(BuilderTask::kNone);
+  if (oids_by_task.empty()) return {};
+  return *oids_by_task.begin();
 }
 
 void run_builder() {
-  while (std::ranges::count_if(try_list_derived_oids().value_or(std::vector<Oid>()),
-                               run_requested_task) > 0) {
+  while (true) {
+    const auto [task, object_oids] = list_urgent_tasks();
+    if (object_oids.empty()) return;
+    for (const Oid object_oid : object_oids) run_task(object_oid, task);
   }
 }
 

@@ -107,7 +107,7 @@ class TableSchedule {
     const bool may_start = settings.is_enabled && Clock::now() >= activity.retry_time &&
                            activity.builder_task == BuilderTask::kNone;
     if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
-      if (may_start && reason->needs_rebuild) request_builder(BuilderTask::kRefresh);
+      if (may_start && reason->needs_rebuild) request_builder(BuilderTask::kBuild);
       return false;
     }
     const int64_t change_count = read_change_statistics(*table);
@@ -121,7 +121,7 @@ class TableSchedule {
     if (activity.advance_duration > kMaxShortAdvanceDuration ||
         (table->kind == DerivedKind::kCopy &&
          pending_row_count > kMaxShortCopyAdvanceRowCount * get_node_count())) {
-      request_builder(BuilderTask::kRefresh);
+      request_builder(BuilderTask::kAdvance);
       return false;
     }
     if (!try_lock_derived_table(object_oid_) || !try_advance_in_worker(object_oid_)) return false;

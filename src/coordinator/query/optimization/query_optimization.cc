@@ -3,6 +3,7 @@
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/copy_candidates.h"
@@ -46,7 +47,8 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
                            can_all_nodes_read_replicated_tables(options.is_result_stored),
                        .running_query_count = estimate_running_query_count(),
                        .consolidated_node_count = get_consolidated_node_count(),
-                       .are_sent_bytes_costly = should_order_sent_rows()};
+                       .are_sent_bytes_costly = should_order_sent_rows(),
+                       .node_memory_bytes = get_read_routing().node_memory_bytes};
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;

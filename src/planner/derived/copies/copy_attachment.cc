@@ -20,14 +20,6 @@ constexpr double kMaxDifferenceFraction = 0.1;
 // A node indexes its part of a difference without yielding.
 constexpr double kMaxDifferenceRowsPerNode = 2e6;
 
-PlanNode add_exchange(PlanNode child, ExchangeOperator exchange) {
-  exchange.is_for_copy = true;
-  std::vector<ColumnId> columns = child.output_columns;
-  PlanNode node = make_node(std::move(exchange), std::move(child));
-  node.output_columns = std::move(columns);
-  return node;
-}
-
 class CopyAttachment {
  public:
   CopyAttachment(QueryPlan& plan, const OptimizerInput& input, std::span<const CopyRead> reads,
@@ -151,6 +143,15 @@ class CopyAttachment {
     root.output_columns.erase(root.output_columns.begin() + column_count,
                               root.output_columns.end() - 1);
     return root;
+  }
+
+  [[nodiscard]] PlanNode add_exchange(PlanNode child, ExchangeOperator exchange) const {
+    exchange.is_for_copy = true;
+    exchange.receiver_memory_bytes = input_.node_memory_bytes;
+    std::vector<ColumnId> columns = child.output_columns;
+    PlanNode node = make_node(std::move(exchange), std::move(child));
+    node.output_columns = std::move(columns);
+    return node;
   }
 
   // Adds `exchange`, or two exchanges with the same effect and fewer streams.
