@@ -208,6 +208,9 @@ class ArrowParquetFile final : public ParquetFile {
     check_status(builder.Open(input_, file_properties, std::move(metadata)), path_);
     file_ = get_result_value(builder.memory_pool(&pool_)->properties(properties)->Build(), path_);
     metadata_ = file_->parquet_reader()->metadata();
+    // Arrow crashes when it serializes such a footer without a key.
+    if (metadata_->is_encryption_algorithm_set())
+      check_status(arrow::Status::Invalid("encrypted files are not supported"), path_);
     for (const TargetColumn& target : columns) {
       const parquet::arrow::SchemaField& field = find_field(target.name);
       add_leaves(field, columns_.emplace_back(Column{target, field.field->name()}), leaf_indexes_);

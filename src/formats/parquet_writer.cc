@@ -131,17 +131,23 @@ void write_column(parquet::ColumnWriter& writer, const ColumnValues& column) {
   }
 }
 
-std::shared_ptr<arrow::io::BufferOutputStream> make_output() {
-  constexpr int64_t kInitialBytes = 1 << 20;
-  PARQUET_ASSIGN_OR_THROW(auto output, arrow::io::BufferOutputStream::Create(
-                                           kInitialBytes, arrow::system_memory_pool()));
-  return output;
-}
+// Unlike Arrow's buffer, its result needs no copy to become a string.
+class StringOutput final : public arrow::io::OutputStream {
+ public:
+  explicit StringOutput(size_t capacity) { bytes_.reserve(capacity); }
 
-std::string finish_output(arrow::io::BufferOutputStream& output) {
-  PARQUET_ASSIGN_OR_THROW(const auto buffer, output.Finish());
-  return buffer->ToString();
-}
+  arrow::Status Write(const void* data, int64_t byte_count) override {
+    bytes_.append(static_cast<const char*>(data), byte_count);
+    return arrow::Status::OK();
+  }
+  [[nodiscard]] arrow::Result<int64_t> Tell() const override { return std::ssize(bytes_); }
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  [[nodiscard]] bool closed() const override { return false; }
+  std::string take_bytes() { return std::move(bytes_); }
+
+ private:
+  std::string bytes_;
+};
 
 void copy_column_metadata(const parquet::ColumnChunkMetaData& column, int64_t shift,
                           parquet::ColumnChunkMetaDataBuilder& builder) {
@@ -185,9 +191,9 @@ class FooterMerger final : public ParquetAssembler {
   }
 
   std::string finish_file() override {
-    const auto output = make_output();
-    parquet::WriteFileMetaData(*footer_->Finish(), output.get());
-    return std::string(byte_count_ == 0 ? kMagic : "") + finish_output(*output);
+    StringOutput output(0);
+    parquet::WriteFileMetaData(*footer_->Finish(), &output);
+    return std::string(byte_count_ == 0 ? kMagic : "") + output.take_bytes();
   }
 
  private:
@@ -199,13 +205,16 @@ class FooterMerger final : public ParquetAssembler {
 }  // namespace
 
 std::string encode_row_group(const FileEncoding& encoding, std::span<const ColumnValues> columns) {
-  const auto output = make_output();
+  size_t byte_count = 0;
+  for (const ColumnValues& column : columns)
+    byte_count += column.values.size() + column.lengths.size() * sizeof(uint32_t);
+  const auto output = std::make_shared<StringOutput>(byte_count);
   const auto file =
       parquet::ParquetFileWriter::Open(output, make_schema(encoding), make_properties(encoding));
   parquet::RowGroupWriter* row_group = file->AppendRowGroup();
   for (const ColumnValues& column : columns) write_column(*row_group->NextColumn(), column);
   file->Close();
-  return finish_output(*output);
+  return output->take_bytes();
 }
 
 std::unique_ptr<ParquetAssembler> make_parquet_assembler(const FileEncoding& encoding) {

@@ -90,3 +90,16 @@ def test_invalid_text_is_refused(connection, directory, value):
     connection.execute("CREATE TABLE t (v text); SET mpp.copy_chunk_size = 16")
     with pytest.raises(psycopg.errors.CharacterNotInRepertoire, match="row 2"):
         connection.execute(f"COPY t FROM '{directory}/f' (FORMAT parquet)")
+
+
+def test_encrypted_file_is_refused(connection, directory):
+    pq.write_table(pa.table({"v": [1]}), directory / "f")
+    content = (directory / "f").read_bytes()
+    # Thrift's field 8, encryption_algorithm, with an empty AesGcmV1, before the footer's last byte.
+    field = b"\x1c\x1c\0\0"
+    footer_length = int.from_bytes(content[-8:-4], "little") + len(field)
+    trailer = b"\0" + footer_length.to_bytes(4, "little") + b"PAR1"
+    (directory / "f").write_bytes(content[:-9] + field + trailer)
+    connection.execute("CREATE TABLE t (v int); SET mpp.copy_chunk_size = 16")
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="encrypted files"):
+        connection.execute(f"COPY t FROM '{directory}/f' (FORMAT parquet)")
