@@ -329,3 +329,17 @@ def test_few_other_rows_adopt_the_distribution_of_a_large_view(sales):
         plan = explain(sales.mpp, query)
     assert find_nodes(plan, "Change Scan")
     assert not find_nodes(plan, "Partial Aggregate")
+
+
+@pytest.mark.parametrize(("view_row_count", "is_used"), [(1e7, True), (6e7, False)])
+def test_a_large_view_must_halve_the_cost(sales, view_row_count, is_used):
+    create_view(sales, "by_store", "SELECT store_id, day, sum(units) FROM sales GROUP BY 1, 2")
+    ((storage_name,),) = sales.mpp.execute("SELECT 'storage_' || 'by_store'::regclass::oid")
+    with sales.mpp.transaction(force_rollback=True):
+        sales.mpp.execute("SET LOCAL mpp.force_view_rewrite = off")
+        sales.mpp.execute("UPDATE pg_class SET reltuples = 1e8 WHERE oid = 'sales'::regclass")
+        sales.mpp.execute(
+            "UPDATE pg_class SET reltuples = %s WHERE relname = %s", [view_row_count, storage_name]
+        )
+        query = "SELECT store_id, sum(units) FROM sales GROUP BY 1"
+        assert bool(get_property(sales.mpp, query)) == is_used

@@ -49,6 +49,7 @@ ShardRoute lock_shard_leader(ShardId shard_id);
 ShardRoute register_written_shard(ShardId shard_id);
 
 // Returns the context for a write or row lock. Precondition: the request's shards are registered.
+// A write must also call record_storage_write(), or the readers of views miss its rows.
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id);
 
 // Waits in PostgreSQL's lock manager until `gxid` has finished or has ended a savepoint. The

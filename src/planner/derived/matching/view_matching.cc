@@ -12,6 +12,13 @@ struct Alternative {
   std::vector<DerivedTableId> view_ids;
 };
 
+// The logical cost ignores join filters, copies and sorted input, which favor the tables. A view
+// with many rows must therefore halve it; see journal/derived-main-job.md.
+double add_cost_margin(double view_cost) {
+  constexpr double kNegligibleCost = 1e6;
+  return view_cost + std::max(view_cost - kNegligibleCost, 0.0);
+}
+
 class ViewMatcher {
  public:
   ViewMatcher(QueryPlan& plan, OptimizerInput& input, const DerivedCandidates& candidates,
@@ -41,8 +48,8 @@ class ViewMatcher {
       std::optional<Alternative> alternative = plan_alternative(node, *block, view);
       if (alternative && (!best || alternative->cost < best->cost)) best = std::move(alternative);
     }
-    if (!best ||
-        (!candidates_.is_forced && best->cost >= estimate_logical_cost(plan_, input_, node)))
+    if (!best || (!candidates_.is_forced &&
+                  add_cost_margin(best->cost) >= estimate_logical_cost(plan_, input_, node)))
       return;
     node = std::move(best->node);
     std::ranges::copy(best->view_ids, std::back_inserter(view_ids));
