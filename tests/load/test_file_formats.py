@@ -200,3 +200,14 @@ def test_expansion_is_limited(start_cluster, directory):
     for chunk_size in ("16B", "1MB"):
         connection.execute(f"SET mpp.copy_chunk_size = '{chunk_size}'")
         assert "needs more than 67108864 bytes" in get_load_error(connection, directory / "f")
+
+
+def test_session_loads_arrow_on_demand(connection, directory):
+    query = "SELECT pg_read_file('/proc/self/maps') LIKE '%libarrow%'"
+    connection.execute("CREATE TABLE t (id int)")
+    (directory / "f").write_text("1\n")
+    load_rows(connection, directory / "*", "FORMAT csv")
+    assert connection.execute(query).fetchone() == (False,)
+    pq.write_table(pa.table({"id": [1]}), directory / "f")
+    load_rows(connection, directory / "f")
+    assert connection.execute(query).fetchone() == (True,)

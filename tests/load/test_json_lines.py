@@ -81,3 +81,12 @@ def test_invalid_line(loader, line, message):
     assert "line 4" in error.value.diag.context
     load_lines(loader, text, ", ON_ERROR ignore")
     assert loader.execute("SELECT sum(id) FROM t").fetchone() == (5,)
+
+
+def test_zero_keeps_its_sign(loader):
+    loader.execute("CREATE TABLE t (id int, weight float8)")
+    load_lines(loader, '{"id": -0, "weight": 0}\n{"id": 1, "weight": -0}\n')
+    assert loader.execute("SELECT t::text FROM t ORDER BY id").fetchall() == [
+        ("(0,0)",),
+        ("(1,-0)",),
+    ]

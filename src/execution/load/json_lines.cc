@@ -23,7 +23,10 @@ class FieldCollector {
 
   bool null() { return depth_ == 1 || add_scalar("null", Scalar::kNull); }
   bool boolean(bool value) { return add_scalar(value ? "true" : "false"); }
-  bool number_integer(int64_t value) { return add_scalar(fmt::format_int(value).c_str()); }
+  // Only a number with a minus sign arrives here.
+  bool number_integer(int64_t value) {
+    return add_scalar(value == 0 ? "-0" : fmt::format_int(value).c_str());
+  }
   bool number_unsigned(uint64_t value) { return add_scalar(fmt::format_int(value).c_str()); }
   bool number_float(double /*value*/, const std::string& text) { return add_scalar(text); }
   bool string(const std::string& text) { return add_scalar(text, Scalar::kString); }
