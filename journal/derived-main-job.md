@@ -76,7 +76,8 @@ as keys: an update of a joined rate would change about 5% of all rows.
 
 **Write horizons.** The coordinator keeps, per storage, a gxid above those of its writers. The first version gave wrong sums, and a
 planner bug was suspected. It had missed `DELETE`, whose write operator names no storage, so readers saw old rows. It also
-ignored the session's buffered rows, which are sent only after planning.
+ignored the session's buffered rows, which are sent only after planning. One shared horizon for all writes through a partitioned
+table seemed able to miss a partition that was then detached. A test did not reproduce that, but each partition now has its own.
 
 ### Views by customer lose to the copy
 

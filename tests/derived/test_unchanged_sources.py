@@ -93,3 +93,24 @@ def test_a_function_reads_the_buffered_rows_of_its_statement(connection):
         "INSERT INTO sales SELECT get_total(), 1 FROM generate_series(1, 2) RETURNING amount"
     )
     assert sorted(rows) == [(total,), (2 * total,)]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO parent SELECT DISTINCT store_id, 6 FROM sales WHERE store_id > 10",
+        "UPDATE parent SET region = region + 1",
+        "DELETE FROM parent WHERE store_id % 2 = 0",
+    ],
+)
+def test_write_through_a_former_parent_is_read(connection, write):
+    create_view(connection)
+    connection.execute("""
+        CREATE TABLE parent (store_id integer PRIMARY KEY, region integer)
+        PARTITION BY LIST (store_id)""")
+    advance_until_terms_are_omitted(connection)
+    previous_rows = check_view(connection)
+    connection.execute(f"""
+        ALTER TABLE parent ATTACH PARTITION stores DEFAULT; {write};
+        ALTER TABLE parent DETACH PARTITION stores""")
+    assert check_view(connection) != previous_rows

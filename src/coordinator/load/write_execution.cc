@@ -25,14 +25,14 @@ namespace {
 void set_transaction(PlanNode& node, const TransactionContext& transaction) {
   if (auto* write = std::get_if<WriteOperator>(&node.operation)) {
     write->transaction = transaction;
-    record_storage_write(
-        write->partition_column ? kAnyPartitionStorageId : write->schema.storage_id,
-        transaction.gxid);
+    record_storage_write(write->schema.storage_id, transaction.gxid);
   }
   // The WriteOperator of a DELETE has no schema.
   if (auto* claim = std::get_if<ClaimOperator>(&node.operation)) {
     claim->transaction = transaction;
     record_storage_write(claim->storage_id, transaction.gxid);
+    for (const auto& [partition_oid, storage_id] : claim->partition_storage_ids)
+      record_storage_write(storage_id, transaction.gxid);
   }
   if (node.children.size() == 1) set_transaction(node.children[0], transaction);
 }
@@ -149,7 +149,9 @@ void WriteExecution::accept_report(const WriteReport& report) {
   std::vector<std::string> writes;
   for (const Oid partition_oid : report.requested_partition_oids) {
     if (!partition_writes_.contains(partition_oid)) {
-      partition_writes_[partition_oid] = serialize(make_partition_write(write_, partition_oid));
+      const WriteOperator write = make_partition_write(write_, partition_oid);
+      record_storage_write(write.schema.storage_id, write_.transaction.gxid);
+      partition_writes_[partition_oid] = serialize(write);
     }
     writes.push_back(partition_writes_[partition_oid]);
   }

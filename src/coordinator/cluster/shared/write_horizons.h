@@ -10,9 +10,6 @@
 
 namespace mpp {
 
-// Stands for all partitions in a write whose rows the data nodes route.
-inline constexpr StorageId kAnyPartitionStorageId = 0;
-
 // Must precede each request that writes rows of the storage.
 void record_storage_write(StorageId storage_id, Gxid gxid);
 

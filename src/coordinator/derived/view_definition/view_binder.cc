@@ -39,9 +39,7 @@ bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
   return std::ranges::any_of(recorded->members, [&](const SourceMember& member) {
     // The session's own rows may still be buffered.
     return get_transaction_writes().written_table_oids.contains(member.table_oid) ||
-           may_be_written_since(member.storage_id, view.base) ||
-           (may_be_written_since(kAnyPartitionStorageId, view.base) &&
-            call_postgres([&] { return get_rel_relispartition(member.table_oid); }));
+           may_be_written_since(member.storage_id, view.base);
   });
 }
 
