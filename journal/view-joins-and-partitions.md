@@ -15,7 +15,8 @@ The profile was flat, and half of it in the kernel: an advance that writes costs
 | A change scan was estimated at 1% of its table, and never broadcast. For billions of rows, that repartitions the joined table | The counts replace the estimate |
 | A bulk update of a copy that is sorted by another column reads all its row groups, while the views wait | The builder runs such an advance |
 
-The last two were found by reading, and their gain at that size was not measured.
+With the other changes in place, 20 s of writes cost 23.4, 24.5 and 26.1 s at the old threshold, and 15.5, 14.3 and 16.0 s at the
+new one, alternately; 11.1 s without maintenance. The last two causes were found by reading, and their gain at that size was not measured.
 One transaction for all due objects would share the counts and the commit. It was not built: one slow or failing object would delay the others.
 
 ## A changed dimension
@@ -48,7 +49,11 @@ view. Its restart therefore requests an advance, which otherwise came up to 10 s
 | The statement adds or subtracts the partition's rows in the base | Chosen. The base stays, so the partition's later changes remain ordinary ones |
 
 Each use still compares the partitions with the state row, so a statement that is missed costs a build, and no wrong answer.
+On 32 nodes, with 18 million rows in 36 partitions, a copy and a view took 403 ms of wall time to build. Three detachments took
+55 to 80 ms each, and three attachments 67 to 75 ms.
 
+- An attachment between the catalog's check and the binding of a view's rows raised 72000 to the client. The query is now
+  optimized again, without derived tables.
 - Subtraction precedes the statement, and so its exclusive locks.
 - `ATTACH` validates only current rows. The base may see rows that were deleted to make it succeed, whose identities then occur twice in
   a copy. An advance precedes the statement, and a remaining duplicate causes a build.

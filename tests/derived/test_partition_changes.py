@@ -152,6 +152,24 @@ def test_subtraction_blocks_no_reader_or_writer(cluster, connection, connect):
     check_answers(old_reader, expects_use=False)
 
 
+def test_attachment_while_a_query_is_optimized(cluster, connection, connect):
+    create_tables(connection)
+    connection.execute(f"""
+        CREATE TABLE t2 (LIKE t, PRIMARY KEY (id, month)) WITH (mpp.distributed_by = 'id');
+        {INSERT.format("t2", 2)}""")
+    connection.execute("SELECT mpp.advance_view('sums')")
+    query = f"{QUERIES['sums']} ORDER BY k"
+    expected_rows = connection.execute(query).fetchall()
+    cluster.coordinator.arm_fault("view_before_binding", "pause")
+    try:
+        cursor = run_in_background(connection.execute, query)
+        cluster.coordinator.wait_for_fault("view_before_binding")
+        connect().execute("ALTER TABLE t ATTACH PARTITION t2 FOR VALUES IN (2)")
+    finally:
+        cluster.coordinator.disarm_all_faults()
+    assert cursor.result().fetchall() == expected_rows
+
+
 def test_concurrent_detachments_do_not_deadlock(cluster, connection, connect):
     create_tables(connection)
     connection.execute("CREATE TABLE t2 PARTITION OF t DEFAULT")

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "common/fault_point.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/derived/catalog/source_members.h"
@@ -66,7 +67,7 @@ std::vector<SourceMember> ViewBinder::list_members(Oid source_oid, SourceVersion
                                                 : recorded->members;
   SourceInspection current = inspect_source(source_oid);
   // A partition may have been attached since the catalog found the view usable.
-  if (versions != SourceVersions::kTarget &&
+  if ((versions != SourceVersions::kTarget || !target_) &&
       find_missing_history(*recorded, current.source, view_.base)) {
     throw_error(sqlstate::kSnapshotTooOld, "the partitions that view \"{}\" reads have changed",
                 view_.name);
@@ -155,6 +156,7 @@ SignedRows ViewBinder::bind_stored_rows() {
 }
 
 SignedRows ViewBinder::bind_current_rows(std::span<const Oid> unchanged_oids) {
+  hit_fault_point("view_before_binding");
   std::vector<ChangeHandling> handlings = choose_handlings(unchanged_oids);
   for (size_t index = 0; index < handlings.size(); ++index) {
     if (!may_source_have_changed(view_, definition_->sources[index].relation_id))
