@@ -65,30 +65,6 @@ bool are_constraints_visible(Oid table_oid, Snapshot snapshot) {
   return is_visible;
 }
 
-ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot) {
-  if (table.has_hidden_rows ||
-      !call_postgres([&] { return are_constraints_visible(table.named_oid, snapshot); })) {
-    return {};
-  }
-  ScannedRelation relation{.relation_id = table.named_oid,
-                           .is_partition = table.relation_oid != table.named_oid};
-  const OpenRelation parent(table.named_oid, NoLock);
-  TupleDesc columns = parent->rd_att;
-  for (ColumnNumber number = 1; number <= columns->natts; ++number) {
-    if (TupleDescCompactAttr(columns, number - 1)->attnullability == ATTNULLABLE_VALID) {
-      relation.not_null_columns.push_back(number);
-    }
-  }
-  if (!relation.is_partition) return relation;
-  const OpenRelation partition(table.relation_oid, NoLock);
-  const AttrMap* map = call_postgres(
-      [&] { return build_attrmap_by_name_if_req(partition->rd_att, columns, false); });
-  for (ColumnNumber number = 1; map != nullptr && number <= map->maplen; ++number) {
-    relation.parent_column_numbers[map->attnums[number - 1]] = number;
-  }
-  return relation;
-}
-
 std::shared_ptr<const ViewPattern> get_view_pattern(Oid view_oid) {
   static std::map<std::weak_ptr<const ViewDefinition>, std::shared_ptr<const ViewPattern>,
                   std::owner_less<>>
@@ -138,6 +114,30 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
 }
 
 }  // namespace
+
+ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot) {
+  if (table.has_hidden_rows ||
+      !call_postgres([&] { return are_constraints_visible(table.named_oid, snapshot); })) {
+    return {};
+  }
+  ScannedRelation relation{.relation_id = table.named_oid,
+                           .is_partition = table.relation_oid != table.named_oid};
+  const OpenRelation parent(table.named_oid, NoLock);
+  TupleDesc columns = parent->rd_att;
+  for (ColumnNumber number = 1; number <= columns->natts; ++number) {
+    if (TupleDescCompactAttr(columns, number - 1)->attnullability == ATTNULLABLE_VALID) {
+      relation.not_null_columns.push_back(number);
+    }
+  }
+  if (!relation.is_partition) return relation;
+  const OpenRelation partition(table.relation_oid, NoLock);
+  const AttrMap* map = call_postgres(
+      [&] { return build_attrmap_by_name_if_req(partition->rd_att, columns, false); });
+  for (ColumnNumber number = 1; map != nullptr && number <= map->maplen; ++number) {
+    relation.parent_column_numbers[map->attnums[number - 1]] = number;
+  }
+  return relation;
+}
 
 void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOptions& options,
                          const ViewBindingContext& context) {

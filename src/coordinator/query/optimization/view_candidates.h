@@ -17,6 +17,8 @@ struct ViewBindingContext {
   DerivedCandidates& candidates;
 };
 
+ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot);
+
 // Adds the views among the usable `tables` to context.candidates.
 void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOptions& options,
                          const ViewBindingContext& context);
