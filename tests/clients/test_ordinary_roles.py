@@ -205,8 +205,8 @@ def test_only_reporting_functions_are_callable(analyst):
         "SELECT proname FROM pg_proc WHERE pronamespace = 'mpp'::regnamespace"
         " AND has_function_privilege(oid, 'EXECUTE') AND proname !~ '^get_|^pg_.*_size$'"
     )
-    # These two require ownership of their argument.
-    assert sorted(functions) == [("advance_view",), ("fold_view",)]
+    # advise_views changes nothing. The other two require ownership of their argument.
+    assert sorted(functions) == [("advance_view",), ("advise_views",), ("fold_view",)]
 
 
 @pytest.mark.parametrize("function", ["advance_view", "fold_view"])
