@@ -42,11 +42,11 @@ class ViewSelector {
       const double table_cost = table_costs_.emplace_back(estimate_group_cost(group, nullptr));
       views_ = existing_views;
       costs_.push_back(estimate_group_cost(group, nullptr));
-      const double weight = group.measured_count == 0
-                                ? kDefaultMillisecondsPerCost
-                                : (group.cpu_milliseconds[0] / table_cost +
-                                   group.cpu_milliseconds[1] / costs_.back()) /
-                                      static_cast<double>(group.measured_count);
+      const double total_weight =
+          group.cpu_milliseconds[0] / table_cost + group.cpu_milliseconds[1] / costs_.back();
+      const double weight = total_weight > 0
+                                ? total_weight / static_cast<double>(group.measured_count)
+                                : kDefaultMillisecondsPerCost;
       milliseconds_per_cost_.push_back(weight * static_cast<double>(group.statement_ids.size()));
     }
   }
