@@ -25,6 +25,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Retained snapshots](retained-snapshots.md)
 - [Scanning the changes between two snapshots](change-scans.md)
 - [Matching aggregations against views](view-matching.md)
+- [The query history, and advice on views](view-advice.md)
 - [Reading an incremental view by name](named-views.md)
 - [Copies and views in the main job](derived-main-job.md)
 - [The main job on many machines, with copies and views](terabyte.md)
