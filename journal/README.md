@@ -24,6 +24,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Protecting every snapshot from cleanup](live-snapshots.md)
 - [Retained snapshots](retained-snapshots.md)
 - [Scanning the changes between two snapshots](change-scans.md)
+- [Reading past states and cloning tables](read-as-of.md)
 - [Matching aggregations against views](view-matching.md)
 - [The query history, and advice on views](view-advice.md)
 - [Reading an incremental view by name](named-views.md)
