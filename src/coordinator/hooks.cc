@@ -139,6 +139,7 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
 
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
+  prepare_past_planning();
   return plan_with_replay_exemption(query, [&] {
     return plan_with_consistent_members(query, [&](Query* attempted_query) {
       return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
@@ -151,6 +152,7 @@ void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
   call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
   refuse_unexpanded_view(*root->simple_rte_array[relation->relid]);
   hide_index_scans(relation_oid, relation);
+  hide_current_constraints(relation_oid, relation);
   if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid);
 }
 

@@ -42,6 +42,8 @@ struct GetStorageUsageReply {
   // The segments that are being merged, or are due for a background merge.
   uint64_t backlog_segment_count = 0;
   uint64_t backlog_bytes = 0;
+  // The disk's free bytes beyond mpp.reserved_disk_space.
+  uint64_t usable_bytes = 0;
 };
 
 struct GetRetainedBytes {

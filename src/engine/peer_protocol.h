@@ -33,6 +33,9 @@ struct TableWriteSet {
   std::string moved_row_ids;
   std::vector<std::pair<RowLockMode, std::string>> locks;
   bool is_dropped = false;
+  // See TableWrites.
+  bool is_retired = false;
+  StorageId clone_source_id = 0;
 };
 
 // Leader to follower, as a notification, during phase one. It is sent at most once.

@@ -37,7 +37,7 @@ using ControlBody =
                  ReadSegmentBytesReply, ListLargeSegments, ListLargeSegmentsReply,
                  GetReplicaManifest, ReplicaManifest, RecoverReplica,
                  // write_protocol.h
-                 WriteShards, WriteShardsReply>;
+                 WriteShards, WriteShardsReply, CloneStorage, CloneStorageReply>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

@@ -110,6 +110,8 @@ struct TableDivision {
   bool is_round_robin = false;
   // For each part, the sum of the hashes of the row ids that are not deleted.
   std::vector<uint64_t> row_digests;
+  // See TableRecord::dropper_gxid.
+  bool is_retired = false;
 
   bool operator==(const TableDivision&) const = default;
 };

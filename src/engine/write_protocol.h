@@ -231,6 +231,25 @@ struct DropStorages {
   TransactionContext transaction;
   std::vector<ShardReplica> replicas;
   std::vector<StorageId> storage_ids;
+  // Keeps the data for as long as a covered snapshot precedes the drop and sees the storage.
+  bool is_retired = false;
+};
+
+// A write that fills the empty storage `target_id` with the rows of `source_id`, whose files it
+// shares. The target must have the source's column numbers and placement.
+struct CloneStorage {
+  TransactionContext transaction;
+  std::vector<ShardReplica> replicas;
+  StorageId source_id = 0;
+  StorageId target_id = 0;
+  // See TableSchema.
+  std::vector<ColumnNumber> distribution_columns;
+  // Selects the rows instead of `transaction`.
+  std::optional<DistributedSnapshot> past_snapshot;
+};
+
+struct CloneStorageReply {
+  uint64_t row_count = 0;
 };
 
 }  // namespace mpp

@@ -205,8 +205,13 @@ def test_only_reporting_functions_are_callable(analyst):
         "SELECT proname FROM pg_proc WHERE pronamespace = 'mpp'::regnamespace"
         " AND has_function_privilege(oid, 'EXECUTE') AND proname !~ '^get_|^pg_.*_size$'"
     )
-    # advise_views changes nothing. The other two require ownership of their argument.
-    assert sorted(functions) == [("advance_view",), ("advise_views",), ("fold_view",)]
+    # advise_views changes nothing. The others check the caller's privileges on their argument.
+    assert {name for (name,) in functions} == {
+        "advance_view",
+        "advise_views",
+        "clone_table",
+        "fold_view",
+    }
 
 
 @pytest.mark.parametrize("function", ["advance_view", "fold_view"])

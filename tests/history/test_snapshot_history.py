@@ -1,4 +1,4 @@
-"""Named snapshots keep their rows through seeded random faults and procedures, beside writers."""
+"""Snapshots and clones keep their rows through seeded random faults and procedures, beside writers."""
 
 import itertools
 import random
@@ -25,6 +25,15 @@ TABLES = {
     "hashed": "mpp.distributed_by = 'id', mpp.order_by = 'amount'",
     "copied": "mpp.replicated",
 }
+# The storage of this table is replaced between the snapshots.
+REPLACED_TABLE = "replaced"
+REPLACEMENTS = (
+    "TRUNCATE replaced; INSERT INTO replaced TABLE hashed",
+    "VACUUM FULL replaced",
+    "ALTER TABLE replaced ALTER amount TYPE integer USING amount + 1",
+    "DROP TABLE replaced; SELECT mpp.clone_table('hashed', 'replaced')",
+    "DROP TABLE replaced; SELECT mpp.clone_table('copied', 'replaced')",
+)
 ID_COUNT = 2000
 FAULT_KINDS = ("kill leader", "destroy leader", "kill cluster", "replace coordinator")
 # Lost connections, conflicts, shutdowns and damaged files; never "snapshot too old".
@@ -94,13 +103,15 @@ class SnapshotHistory:
                 f"CREATE TABLE {table} ({COLUMNS}) WITH ({options});"
                 f"INSERT INTO {table} SELECT n, n % 50, 0 FROM generate_series(1, {ID_COUNT}) AS n"
             )
+        self.execute(f"SELECT mpp.clone_table('hashed', '{REPLACED_TABLE}')")
         self.execute("CREATE TABLE feed_sums AS SELECT 0::numeric AS total")
         self.execute("SELECT mpp.create_snapshot('feed')")
 
     def create_snapshot(self, name):
         with self.connect() as session:
             session.execute(REPEATABLE_READ)
-            rows = {table: fetch_rows(session, f"TABLE {table}") for table in TABLES}
+            tables = [*TABLES, REPLACED_TABLE]
+            rows = {table: fetch_rows(session, f"TABLE {table}") for table in tables}
             session.execute(f"SELECT mpp.create_snapshot('{name}'); COMMIT")
         self.expected_rows[name] = rows
 
@@ -122,6 +133,19 @@ class SnapshotHistory:
                 for (first, old_rows), (last, new_rows) in itertools.combinations(states, 2):
                     expected_changes = (old_rows - new_rows, new_rows - old_rows)
                     assert fetch_changes(session, table, *first, *last) == expected_changes
+
+        for name, rows in self.expected_rows.items():
+            self.check_past_rows(name, rows)
+
+    def check_past_rows(self, name, rows):
+        with self.connect() as session:
+            session.execute("BEGIN")
+            session.execute(f"SELECT mpp.clone_table('{REPLACED_TABLE}', 'restored', '{name}')")
+            assert fetch_rows(session, "TABLE restored") == rows[REPLACED_TABLE]
+            session.execute("ROLLBACK")
+            session.execute(f"SET mpp.read_as_of = '{name}'")
+            for table in TABLES:
+                assert fetch_rows(session, f"TABLE {table}") == rows[table]
 
     @contextmanager
     def run_client(self, draw_statement, interval):
@@ -203,9 +227,12 @@ def test_snapshot_plus_changes_equals_each_later_snapshot(start_cluster, tmp_pat
             if len(history.expected_rows) > 4:
                 history.drop_snapshot(generator.choice(list(history.expected_rows)[1:]))
             history.execute(f"VACUUM {generator.choice(list(TABLES))}")
+            history.execute(REPLACEMENTS[index % len(REPLACEMENTS)])
+            replaced_rows = Counter(history.execute(f"TABLE {REPLACED_TABLE}"))
             run_event()
             history.check_snapshots()
+            assert Counter(history.execute(f"TABLE {REPLACED_TABLE}")) == replaced_rows
 
     history.execute("SELECT mpp.drop_snapshot(name) FROM mpp.snapshots")
-    query = "SELECT sum(retained_bytes) FROM mpp.compaction_backlog"
+    query = "SELECT sum(retained_bytes) FROM mpp.node_storage"
     wait_until(lambda: history.execute(query) == [(0,)])

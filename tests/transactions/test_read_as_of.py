@@ -72,20 +72,110 @@ def test_random_history_keeps_each_snapshot(session):
 @pytest.mark.parametrize(
     "statement",
     [
-        "TRUNCATE low",
-        "VACUUM FULL low",
+        "ALTER TABLE ledger ALTER amount TYPE numeric",
+        "ALTER TABLE ledger ADD note float8 DEFAULT random()",
+        "ALTER TABLE low SET ACCESS METHOD heap",
         "DROP TABLE low",
         "ALTER TABLE ledger DETACH PARTITION low",
         "ALTER TABLE ledger ATTACH PARTITION high DEFAULT",
+        "TRUNCATE high; ALTER TABLE ledger ATTACH PARTITION high DEFAULT",
     ],
 )
 def test_missing_history_fails(session, statement):
-    session.execute(f"CREATE MATERIALIZED VIEW totals WITH (mpp.incremental) AS {TOTALS}")
+    # A view prevents a change of its columns.
+    has_view = " TYPE " not in statement and "METHOD" not in statement
+    if has_view:
+        session.execute(f"CREATE MATERIALIZED VIEW totals WITH (mpp.incremental) AS {TOTALS}")
     for command in (CREATE_SNAPSHOT, statement, READ_BASE):
         session.execute(command)
-    for query in QUERIES:
+    for query in QUERIES if has_view else QUERIES[:-1]:
         with pytest.raises(errors.ObjectNotInPrerequisiteState, match="not available"):
             session.execute(query)
+
+
+def read_in_both_executors(session, query):
+    results = []
+    for pushdown in ("off", "on"):
+        session.execute(f"SET mpp.enable_query_pushdown = {pushdown}")
+        results.append(sorted(session.execute(query), key=repr))
+    assert results[0] == results[1]
+    return results[0]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "TRUNCATE parts",
+        "VACUUM FULL parts",
+        "ALTER TABLE parts ALTER size SET NOT NULL",
+        "ALTER TABLE parts ADD CHECK (size < 5)",
+        "ALTER TABLE parts ADD PRIMARY KEY (id)",
+        "ALTER TABLE parts SET (mpp.replicated); CREATE UNIQUE INDEX ON parts (id) WHERE size > 0",
+        "ALTER TABLE parts ALTER id TYPE bigint",
+        "ALTER TABLE parts ALTER size TYPE int USING size * 2",
+        "ALTER TABLE parts SET (mpp.order_by = 'size')",
+        "ALTER TABLE parts SET (mpp.distributed_by = 'size')",
+        "ALTER TABLE parts SET (mpp.replicated)",
+        "ALTER TABLE parts SET UNLOGGED",
+        "ALTER TABLE parts DROP note; TRUNCATE parts; ALTER TABLE parts ADD note int",
+    ],
+)
+def test_past_rows_are_independent_of_later_ddl(session, statement):
+    session.execute(
+        """CREATE TABLE parts (id int, size int, note text) WITH (mpp.distributed_by = 'id');
+        INSERT INTO parts SELECT i % 300, nullif(i % 10, 0) FROM generate_series(1, 600) i;
+        ALTER TABLE parts ADD weight int DEFAULT 7"""
+    )
+    queries = [
+        "SELECT id, size, weight FROM parts",
+        "SELECT id FROM parts WHERE size IS NULL",
+        "SELECT id FROM parts WHERE size > 7",
+        "SELECT size FROM parts WHERE id = 7",
+        "SELECT id, count(*) FROM parts GROUP BY id, size",
+        "SELECT size, count(*) FROM parts GROUP BY size",
+        "SELECT count(*) FROM low LEFT JOIN parts USING (id)",
+        "SELECT count(*) FROM parts a JOIN parts b USING (id)",
+    ]
+    expected = [read_in_both_executors(session, query) for query in queries]
+    session.execute(CREATE_SNAPSHOT)
+    session.execute("DELETE FROM parts; INSERT INTO parts VALUES (7, 1)")
+    session.execute(statement)
+    session.execute("SELECT mpp.clone_table('parts', 'restored', 'base')")
+    session.execute(f"SET constraint_exclusion = on; {READ_BASE}")
+    assert [read_in_both_executors(session, query) for query in queries] == expected
+    session.execute("RESET mpp.read_as_of")
+    queries = [query.replace("parts", "restored") for query in queries]
+    assert [read_in_both_executors(session, query) for query in queries] == expected
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE middle PARTITION OF ledger FOR VALUES FROM (1000) TO (2000)",
+        """ALTER TABLE ledger DETACH PARTITION high;
+        ALTER TABLE ledger ATTACH PARTITION high FOR VALUES FROM (2000) TO (3000)""",
+    ],
+)
+def test_current_partition_bounds_hide_no_past_rows(session, statement):
+    session.execute("ALTER TABLE ledger ATTACH PARTITION high DEFAULT")
+    session.execute("INSERT INTO ledger VALUES (1500, 1, 1)")
+    for command in (CREATE_SNAPSHOT, "DELETE FROM high", statement, READ_BASE):
+        session.execute(command)
+    assert read_in_both_executors(session, "SELECT id FROM ledger WHERE id = 1500") == [(1500,)]
+    query = "SELECT id FROM ledger WHERE id >= %s AND id < 1600"
+    for _ in range(8):
+        assert session.execute(query, [1000], prepare=True).fetchall() == [(1500,)]
+    session.execute("RESET mpp.read_as_of")
+    assert session.execute("SHOW enable_partition_pruning").fetchone() == ("on",)
+
+
+def test_snapshot_during_an_open_truncation_fails(cluster, session):
+    session.execute("BEGIN; TRUNCATE low")
+    cluster.execute(CREATE_SNAPSHOT)
+    session.execute("COMMIT")
+    session.execute(READ_BASE)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="not available"):
+        session.execute("TABLE ledger")
 
 
 def test_writes_and_heap_tables_are_refused(session):

@@ -287,17 +287,24 @@ def test_crash_keeps_exactly_the_committed_and_prepared_snapshots(cluster, sessi
     assert list_names(cluster.connect()) == ["committed", "prepared"]
 
 
-def test_damaged_list_does_not_release_the_snapshots(cluster, session):
+@pytest.mark.parametrize("damage", ["zeroed", "truncated", "removed"])
+def test_damaged_list_does_not_release_the_snapshots(cluster, session, damage):
     create_snapshot(session, "base")
     session.execute(DEPOSIT)
     coordinator = cluster.coordinator
     cluster.stop(coordinator)
     path = coordinator.data_directory / "global/9882"
     content = path.read_bytes()
-    path.write_bytes(bytes(len(content)))
+    path.write_bytes(bytes(len(content) if damage == "zeroed" else 0))
+    if damage == "removed":
+        moved_path = path.rename(path.with_name("moved"))
+    message = '"global/9882" is empty' if damage == "zeroed" else "is missing or empty"
+    message_count = coordinator.read_log().count(message)
     run_mppctl("start", "--dir", cluster.directory, "--timeout=1", check=False)
-    wait_until(lambda: 'block 0 of file "global/9882" is empty' in coordinator.read_log())
+    wait_until(lambda: coordinator.read_log().count(message) > message_count)
     coordinator.kill()
+    if damage == "removed":
+        moved_path.rename(path)
     path.write_bytes(content)
     cluster.start()
     wait_for_cleanup(cluster)
@@ -308,7 +315,8 @@ def test_removal_of_the_list_drops_only_the_snapshots(cluster, session):
     create_snapshot(session, "base")
     session.execute(DEPOSIT)
     cluster.stop(cluster.coordinator)
-    (cluster.coordinator.data_directory / "global/9882").unlink()
+    for name in ("global/9882", "global/9883"):
+        (cluster.coordinator.data_directory / name).unlink()
     cluster.start()
     session = cluster.connect()
     assert list_names(session) == []

@@ -16,6 +16,8 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/derived/catalog/storage_table.h"
+#include "coordinator/history/retired_storages.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/distributed_query.h"
@@ -75,7 +77,8 @@ void compact_storage(const TableDescriptor& table, bool is_deferred = false) {
   }
 }
 
-void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated) {
+void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated,
+                   bool is_retired = false) {
   if (storage_ids.empty()) return;
   const CommandId command_id = call_postgres([] { return GetCurrentCommandId(true); });
   std::map<NodeIndex, DropStorages> requests;
@@ -86,6 +89,7 @@ void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated
   for (auto& [node_index, request] : requests) {
     request.transaction = make_write_context(command_id, GetCurrentSubTransactionId());
     request.storage_ids = storage_ids;
+    request.is_retired = is_retired;
   }
   request_from_nodes<EmptyReply>(requests);
 }
@@ -258,9 +262,12 @@ void drop_table_storage(Relation relation) {
   }
   // After a rewrite, the transient table has the old storage of the table that has the labels.
   const Oid original_oid = relation->rd_rel->relrewrite;
-  const PlacementLabels labels =
-      read_placement_labels(original_oid != InvalidOid ? original_oid : relation->rd_id, 0);
-  drop_storages({read_storage_id(relation)}, labels.is_replicated);
+  const Oid table_oid = original_oid != InvalidOid ? original_oid : relation->rd_id;
+  const StorageId storage_id = read_storage_id(relation);
+  const bool has_history = !RelationUsesLocalBuffers(relation) &&
+                           !call_postgres([&] { return is_storage_table(table_oid); });
+  drop_storages({storage_id}, read_placement_labels(table_oid, 0).is_replicated,
+                has_history && try_record_retired_storage(table_oid, storage_id));
 }
 
 void drop_database_storages(Oid database_oid) {

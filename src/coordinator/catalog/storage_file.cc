@@ -28,9 +28,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A storage id is the creator's gxid followed by a counter of this many bits. The gxid is made
-// unique before the id reaches a file, which can outlast a crash of its transaction.
-constexpr int kCounterBits = 20;
 constexpr uint64_t kMagicNumber = 0x3130'5453'5050'4DFF;
 
 struct StorageRecord {
@@ -150,19 +147,19 @@ std::set<Oid> list_database_directories() {
 
 }  // namespace
 
+// The gxid is made unique before the id reaches a file, which can outlast a crash of its
+// transaction.
 StorageId allocate_storage_id() {
   static StorageId last_storage_id = 0;
   const Gxid gxid = assign_unique_gxid().gxid;
-  const StorageId storage_id = std::max(last_storage_id + 1, gxid << kCounterBits);
+  const StorageId storage_id = std::max(last_storage_id + 1, gxid << kStorageCounterBits);
   if (get_creator_gxid(storage_id) != gxid) {
     throw_error(sqlstate::kProgramLimitExceeded,
                 "a transaction cannot create or truncate distributed tables more than {} times",
-                1 << kCounterBits);
+                1 << kStorageCounterBits);
   }
   return last_storage_id = storage_id;
 }
-
-Gxid get_creator_gxid(StorageId storage_id) { return storage_id >> kCounterBits; }
 
 void create_storage_file(Relation relation, const RelFileLocator& locator, char persistence,
                          StorageId storage_id) {

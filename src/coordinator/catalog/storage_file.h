@@ -7,8 +7,7 @@
 #include <vector>
 
 #include "postgres/server.h"
-#include "storage/schema.h"
-#include "transaction/snapshot.h"
+#include "storage/storage_id.h"
 
 extern "C" {
 #include "utils/rel.h"
@@ -18,7 +17,6 @@ namespace mpp {
 
 // Returns an id that no storage has had that was committed or that a data node has seen.
 StorageId allocate_storage_id();
-Gxid get_creator_gxid(StorageId storage_id);
 
 void create_storage_file(Relation relation, const RelFileLocator& locator, char persistence,
                          StorageId storage_id);

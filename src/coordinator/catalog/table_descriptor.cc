@@ -35,6 +35,7 @@ LocatorDictionary locator_dictionary;
 
 absl::flat_hash_map<Oid, std::shared_ptr<const TableDescriptor>> descriptors;
 uint64_t invalidation_count = 0;
+std::shared_ptr<const TableDescriptor> (*describe_past_table)(Relation) = nullptr;
 
 void invalidate_descriptor(Datum /*argument*/, Oid relation_oid) {
   ++invalidation_count;
@@ -181,6 +182,7 @@ void throw_outdated_snapshot(Relation relation) {
 
 std::shared_ptr<const TableDescriptor> describe_visible_table(Relation relation,
                                                               Snapshot snapshot) {
+  if (is_reading_past()) return describe_past_table(relation);
   std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   while (const auto source = find_replaced_storage(table->schema.storage_id, snapshot)) {
     table = std::make_shared<const TableDescriptor>(TableDescriptor{
@@ -191,6 +193,10 @@ std::shared_ptr<const TableDescriptor> describe_visible_table(Relation relation,
   if (!is_storage_visible(table->schema.storage_id, snapshot))
     check_storage_is_visible(relation, snapshot);
   return table;
+}
+
+void set_past_table_callback(std::shared_ptr<const TableDescriptor> (*describe)(Relation)) {
+  describe_past_table = describe;
 }
 
 ItemPointerData make_item_pointer(int64_t row_locator) {

@@ -71,6 +71,9 @@ bool is_storage_visible(StorageId storage_id, Snapshot snapshot);
 // distribution.
 std::shared_ptr<const TableDescriptor> describe_visible_table(Relation relation, Snapshot snapshot);
 
+// While is_reading_past(), describe_visible_table() returns the result of `describe`.
+void set_past_table_callback(std::shared_ptr<const TableDescriptor> (*describe)(Relation));
+
 // Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
 bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);
 

@@ -16,8 +16,10 @@ SplitDifferences compare_divisions(std::span<const std::vector<TableDivision>> r
   };
   SplitDifferences differences;
   for (const auto& [storage_id, divisions] : tables) {
-    // A replica omits a table once its cleanup has removed the last deleted row.
-    const uint64_t expected_sum = divisions.size() < replies.size() ? 0 : sum_digests(divisions[0]);
+    // A replica omits a table once its cleanup has removed the last deleted row, or all rows of a
+    // retired table.
+    const bool is_empty = divisions.size() < replies.size() && !divisions[0]->is_retired;
+    const uint64_t expected_sum = is_empty ? 0 : sum_digests(divisions[0]);
     if (std::ranges::count(divisions, expected_sum, sum_digests) != std::ssize(divisions)) {
       differences.diverged_storage_ids.insert(storage_id);
     } else if (std::ranges::any_of(divisions,

@@ -293,8 +293,9 @@ void StoreService::handle(const Requester& requester, const GetStorageSizes& req
 
 void StoreService::handle(const Requester& requester, const GetStorageUsage& request) {
   NodeStore::Lock lock = store_.acquire_lock();
-  const auto usage = measure_storage_usage(store_, request, compactor_.get_max_merge_bytes());
+  auto usage = measure_storage_usage(store_, request, compactor_.get_max_merge_bytes());
   lock.unlock();
+  usage.usable_bytes = files_.measure_usable_bytes();
   replies_.send_reply(requester, usage);
 }
 

@@ -136,7 +136,8 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
     if (table.segments.empty()) continue;
     const StorageId storage_id = table.record.table_id.storage_id;
     TableDivision& division = result.divisions.emplace_back(
-        storage_id, is_round_robin(table, request), std::vector<uint64_t>(part_count));
+        storage_id, is_round_robin(table, request), std::vector<uint64_t>(part_count),
+        table.record.dropper_gxid != kInvalidGxid);
     for (const SegmentImage& segment : table.segments) {
       const StoredSegment& stored = *segment.stored;
       SegmentDesign design = stored.metadata.design;

@@ -126,9 +126,10 @@ void VoteService::receive_write_set(NodeIndex leader_node, const ShardWriteSet& 
   try {
     hit_fault_point("write_set_before_apply");
     const InlinePolicy::Measurement measurement(inline_policy_);
-    apply_write_set(environment_.store, write_set, [&](const SegmentReference& reference) {
-      return import_segment(write_set.gxid, leader_node, reference);
-    });
+    apply_write_set(environment_.store, environment_.builder, write_set,
+                    [&](const SegmentReference& reference) {
+                      return import_segment(write_set.gxid, leader_node, reference);
+                    });
   } catch (...) {
     error = environment_.replies.add_node_name(describe_current_exception());
   }

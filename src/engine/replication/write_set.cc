@@ -33,6 +33,21 @@ void delete_row_ids(RowDeleter& deleter, std::string_view encoded_row_ids, bool 
   deleter.delete_rows(std::move(batch), is_moved);
 }
 
+// Returns this replica's files of the source of a clone, by the content keys of their clones.
+std::map<std::string, std::shared_ptr<const StoredSegment>> list_clone_sources(
+    NodeStore& store, ShardReplica replica, const TableWriteSet& writes) {
+  std::map<std::string, std::shared_ptr<const StoredSegment>> sources;
+  if (writes.clone_source_id == 0) return sources;
+  const NodeStore::Lock lock = store.acquire_lock();
+  const Table* table = store.find_table({replica, writes.clone_source_id});
+  if (table == nullptr) return sources;
+  for (const auto& [segment_id, segment] : table->get_segments()) {
+    if (!segment.stored->metadata.file_name.empty())
+      sources[get_clone_content_key(*segment.stored, writes.storage_id)] = segment.stored;
+  }
+  return sources;
+}
+
 }  // namespace
 
 uint64_t LedShardWrites::count_deleted_rows() const {
@@ -75,7 +90,9 @@ ShardWriteSet encode_write_set(Gxid gxid, const LedShardWrites& writes, SegmentE
                           .deleted_row_ids = encode_row_ids(table.deleted_rows),
                           .moved_row_ids = encode_row_ids(table.moved_rows),
                           .locks = table.locks,
-                          .is_dropped = table.is_dropped};
+                          .is_dropped = table.is_dropped,
+                          .is_retired = table.is_retired,
+                          .clone_source_id = table.clone_source_id};
     for (const auto& [stored, dead_positions] : table.inserted_segments) {
       encoded.inserted_segments.push_back(
           {exporter.export_segment(stored, inline_byte_budget), encode_positions(dead_positions)});
@@ -85,8 +102,8 @@ ShardWriteSet encode_write_set(Gxid gxid, const LedShardWrites& writes, SegmentE
   return write_set;
 }
 
-void apply_write_set(NodeStore& store, const ShardWriteSet& write_set,
-                     ImportSegment import_segment) {
+void apply_write_set(NodeStore& store, const SegmentBuilder& builder,
+                     const ShardWriteSet& write_set, ImportSegment import_segment) {
   // The writes belong to no subtransaction, since the leader has applied all rollbacks.
   const TransactionContext transaction{.gxid = write_set.gxid};
   NodeStore::Lock lock = store.acquire_lock();
@@ -96,10 +113,16 @@ void apply_write_set(NodeStore& store, const ShardWriteSet& write_set,
   for (const TableWriteSet& writes : write_set.tables) {
     const TableId table_id{write_set.replica, writes.storage_id};
     std::vector<SegmentRows> segments;
+    const auto sources = list_clone_sources(store, write_set.replica, writes);
     for (const auto& [reference, dead_positions] : writes.inserted_segments) {
-      segments.push_back({import_segment(reference),
-                          decode_positions(dead_positions, reference.metadata.row_count)});
+      const auto source = sources.find(reference.content_key);
+      segments.push_back(
+          {source == sources.end()
+               ? import_segment(reference)
+               : builder.clone_segment(*source->second, writes.storage_id, reference.metadata),
+           decode_positions(dead_positions, reference.metadata.row_count)});
     }
+    if (!sources.empty()) builder.sync_cloned_files();
     lock.lock();
     Table& table = store.open_table(transaction, table_id);
     for (auto& [stored, dead_positions] : segments) {
@@ -107,7 +130,7 @@ void apply_write_set(NodeStore& store, const ShardWriteSet& write_set,
     }
     // This replica may become the leader while the transaction is prepared.
     table.get_locks().restore_locks(transaction.gxid, writes.locks);
-    if (writes.is_dropped) store.drop_table(transaction, table_id);
+    if (writes.is_dropped) store.drop_table(transaction, table_id, writes.is_retired);
     lock.unlock();
     RowDeleter deleter(store, transaction, table_id, RowDeleter::Role::kFollower);
     delete_row_ids(deleter, writes.deleted_row_ids, false);

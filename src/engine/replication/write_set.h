@@ -24,7 +24,7 @@ std::vector<LedShardWrites> collect_led_writes(NodeStore& store, const PrepareTr
 ShardWriteSet encode_write_set(Gxid gxid, const LedShardWrites& writes, SegmentExporter& exporter);
 
 // Adds the writes to the open transaction. After an error, the replica may have some of them.
-void apply_write_set(NodeStore& store, const ShardWriteSet& write_set,
-                     ImportSegment import_segment);
+void apply_write_set(NodeStore& store, const SegmentBuilder& builder,
+                     const ShardWriteSet& write_set, ImportSegment import_segment);
 
 }  // namespace mpp

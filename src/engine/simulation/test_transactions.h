@@ -227,7 +227,7 @@ class SimulatedTransactions : protected SimulationModel {
     WriteSetTracker& tracker = process.commits[write_set.gxid].tracker;
     if (process.connection_id == 0 || !tracker.begin_write_set(write_set.replica)) return;
     try {
-      apply_write_set(process.store, write_set,
+      apply_write_set(process.store, process.builder, write_set,
                       std::bind_front(&NodeProcess::import_segment, &process));
       tracker.finish_write_set(write_set.replica, std::nullopt);
     } catch (const Error& error) {

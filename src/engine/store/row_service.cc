@@ -7,6 +7,7 @@
 #include "engine/store/row_claimer.h"
 #include "engine/store/row_locker.h"
 #include "engine/store/segment_insertion.h"
+#include "engine/store/storage_cloner.h"
 #include "execution/time_slice.h"
 
 namespace mpp {
@@ -160,11 +161,26 @@ void RowService::handle(const Requester& requester, DropStorages request) {
            const NodeStore::Lock lock = store_.acquire_lock();
            for (const ShardReplica replica : drop.replicas) {
              for (const StorageId storage_id : drop.storage_ids) {
-               store_.drop_table(drop.transaction, {replica, storage_id});
+               store_.drop_table(drop.transaction, {replica, storage_id}, drop.is_retired);
              }
            }
            return EmptyReply{};
          });
+}
+
+void RowService::handle(const Requester& requester, CloneStorage request) {
+  const auto serve = [this, requester, request](const TableSnapshots&,
+                                                std::optional<ErrorInfo> error) {
+    if (error) return replies_.send_reply(requester, std::move(*error));
+    submit(requester, Cost::kBulk, request, [this](const CloneStorage& clone, RowWriter&) {
+      hit_fault_point("write_before_apply");
+      return clone_storage(store_, builder_, clone);
+    });
+  };
+  captures_.capture_tables(
+      request.transaction,
+      {{request.source_id, request.replicas, {.to_snapshot = std::move(request.past_snapshot)}}},
+      serve);
 }
 
 void RowService::handle(const Requester& requester, RollbackSubtransactions request) {

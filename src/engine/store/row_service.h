@@ -31,6 +31,7 @@ class RowService {
   void handle(const Requester& requester, FindKeys request);
   void handle(const Requester& requester, ReadByKey request);
   void handle(const Requester& requester, DropStorages request);
+  void handle(const Requester& requester, CloneStorage request);
   void handle(const Requester& requester, RollbackSubtransactions request);
 
   // See BufferRows.

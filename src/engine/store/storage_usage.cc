@@ -1,5 +1,6 @@
 #include "engine/store/storage_usage.h"
 
+#include "storage/storage_id.h"
 #include "storage/table/compaction.h"
 
 namespace mpp {
@@ -14,8 +15,10 @@ void add_table_usage(Table& table, uint64_t max_merge_bytes, GetStorageUsageRepl
   for (const auto& [segment_id, segment] : table.get_segments()) {
     const uint32_t dead_count = segment.versions.get_dead_count();
     usage.stored_bytes += segment.stored->metadata.byte_count;
-    usage.retained_bytes +=
-        estimate_bytes(segment, segment.versions.get_deleted_count() - dead_count);
+    const uint32_t deleted_count = table.get_dropper_gxid() == kInvalidGxid
+                                       ? segment.versions.get_deleted_count()
+                                       : segment.stored->metadata.row_count;
+    usage.retained_bytes += estimate_bytes(segment, deleted_count - dead_count);
     usage.removable_bytes += estimate_bytes(segment, dead_count);
   }
   for (const SegmentId segment_id : list_merge_backlog(table, max_merge_bytes)) {
@@ -24,10 +27,17 @@ void add_table_usage(Table& table, uint64_t max_merge_bytes, GetStorageUsageRepl
   }
 }
 
-uint64_t count_retained_rows(const RowVersions& versions, const DistributedSnapshot& snapshot) {
+uint64_t count_retained_rows(const TableSegment& segment, const DistributedSnapshot& snapshot,
+                             bool is_retired) {
+  const RowVersions& versions = segment.versions;
   PositionSet retained;
+  if (is_retired) retained = make_position_range(segment.stored->metadata.row_count);
   for (const auto& [deleter, positions] : versions.get_deletions()) {
-    if (!snapshot.is_finished(deleter)) retained |= positions;
+    if (!snapshot.is_finished(deleter)) {
+      retained |= positions;
+    } else if (is_retired) {
+      retained -= positions;
+    }
   }
   if (retained.isEmpty()) return 0;
   for (const auto& [creator, positions] : versions.get_insertions()) {
@@ -74,8 +84,12 @@ GetStorageUsageReply measure_storage_usage(NodeStore& store, const GetStorageUsa
 uint64_t measure_retained_bytes(NodeStore& store, const DistributedSnapshot& snapshot) {
   uint64_t byte_count = 0;
   for (const TableId table_id : store.list_table_ids()) {
-    for (const auto& [segment_id, segment] : store.find_table(table_id)->get_segments()) {
-      byte_count += estimate_bytes(segment, count_retained_rows(segment.versions, snapshot));
+    const Table& table = *store.find_table(table_id);
+    const bool is_retired = table.get_dropper_gxid() != kInvalidGxid;
+    if (is_retired && !snapshot.is_finished(get_creator_gxid(table_id.storage_id))) continue;
+    if (is_retired && snapshot.is_finished(table.get_dropper_gxid())) continue;
+    for (const auto& [segment_id, segment] : table.get_segments()) {
+      byte_count += estimate_bytes(segment, count_retained_rows(segment, snapshot, is_retired));
     }
   }
   return byte_count;

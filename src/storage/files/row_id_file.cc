@@ -23,9 +23,19 @@ std::vector<RowId> read_row_id_file(const std::filesystem::path& path,
                                     std::string_view segment_file_name) {
   const SegmentSource source(path, {});
   const SharedBytes content = source.read_range({0, source.measure_size()});
-  if (!content.get_view().starts_with(segment_file_name))
+  const std::string_view bytes = content.get_view();
+  const size_t extension_index = bytes.find(kSegmentFileExtension);
+  const std::string_view name =
+      extension_index == std::string_view::npos
+          ? ""
+          : bytes.substr(0, extension_index + kSegmentFileExtension.size());
+  // A clone links the file of its source, whose name has the same checksum.
+  const bool is_clone = has_checksum_in_file_name(name) &&
+                        copy_checksum_to_file_name(kSegmentFileExtension, name) ==
+                            copy_checksum_to_file_name(kSegmentFileExtension, segment_file_name);
+  if (name != segment_file_name && !is_clone)
     throw_corruption(source.get_name(), "it has the row ids of another segment");
-  return read_row_ids(*Segment::from_bytes(content.get_view().substr(segment_file_name.size())));
+  return read_row_ids(*Segment::from_bytes(bytes.substr(name.size())));
 }
 
 }  // namespace mpp

@@ -76,6 +76,36 @@ std::shared_ptr<const Segment> SegmentFiles::link_file(const std::string& file_n
   return segment;
 }
 
+std::shared_ptr<const Segment> SegmentFiles::clone_file(const std::string& file_name,
+                                                        const std::string& source_name,
+                                                        uint64_t byte_count) {
+  const std::filesystem::path source_path = options_.directory / source_name;
+  if (link(source_path.c_str(), (options_.directory / file_name).c_str()) != 0)
+    throw_file_error("link", source_path);
+  // From here on, a failure releases the file.
+  std::shared_ptr<const Segment> segment = open_file(file_name, byte_count);
+  if (is_unrepaired(source_name)) mark_unrepaired(file_name);
+  // A segment with consecutive row ids has no such file.
+  std::error_code ignored;
+  if (!options_.row_id_directory.empty())
+    std::filesystem::create_hard_link(get_row_id_path(source_name), get_row_id_path(file_name),
+                                      ignored);
+  return segment;
+}
+
+void SegmentFiles::sync_directories() const {
+  write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
+  if (std::filesystem::exists(options_.row_id_directory))
+    write_and_sync(options_.row_id_directory, O_RDONLY | O_DIRECTORY, {});
+}
+
+uint64_t SegmentFiles::measure_usable_bytes() const {
+  // A failure gives the maximum; is_unwritable() reports such a directory.
+  std::error_code ignored;
+  const uint64_t free_byte_count = std::filesystem::space(options_.directory, ignored).available;
+  return free_byte_count - std::min(free_byte_count, options_.reserved_disk_bytes);
+}
+
 bool SegmentFiles::is_unwritable() const {
   std::error_code ignored;
   if (!has_write_failed_ && std::filesystem::exists(options_.directory, ignored)) return false;

@@ -51,6 +51,11 @@ class SegmentFiles {
   // Like create_file(), but makes a hard link to the file at `path`, which needs no space.
   std::shared_ptr<const Segment> link_file(const std::string& file_name,
                                            const std::filesystem::path& path);
+  // Links the segment file `source_name`, which is in use, and its row id file. The caller must
+  // call sync_directories() before a record names `file_name`.
+  std::shared_ptr<const Segment> clone_file(const std::string& file_name,
+                                            const std::string& source_name, uint64_t byte_count);
+  void sync_directories() const;
   [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name,
                                                          uint64_t byte_count) const;
   // Returns the segment files that are not in `file_names`.
@@ -66,6 +71,8 @@ class SegmentFiles {
   void salvage_files(std::span<const std::string> file_names);
   // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
   void check_free_space(uint64_t byte_count) const;
+  // Returns the free bytes beyond the reserve.
+  [[nodiscard]] uint64_t measure_usable_bytes() const;
   // Returns whether the directory is missing, or create_file() has failed with an I/O error and a
   // trial write still does. May wait for the disk.
   [[nodiscard]] bool is_unwritable() const;

@@ -59,6 +59,7 @@ bool restrict_to_shards(Record& record, const std::set<ShardId>& shard_ids) {
   if (auto* prepared = std::get_if<PreparedRecord>(&record)) {
     std::erase_if(prepared->locks, [&](const auto& locks) { return is_omitted(locks.table_id); });
     std::erase_if(prepared->dropped_table_ids, is_omitted);
+    std::erase_if(prepared->retired_table_ids, is_omitted);
   }
   if (const auto* replica = std::get_if<ReplicaRecord>(&record)) {
     return shard_ids.contains(replica->replica.shard_id);

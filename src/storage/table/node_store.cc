@@ -61,6 +61,8 @@ void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles&
       restore_writer(table_id);
       writer.drops.emplace(table_id, 0);
     }
+    writer.retired_table_ids.insert(prepared->retired_table_ids.begin(),
+                                    prepared->retired_table_ids.end());
     for (const PreparedRecord::TableLocks& locks : prepared->locks) {
       restore_writer(locks.table_id)
           .get_locks()
@@ -126,8 +128,10 @@ Table& NodeStore::open_table(const TransactionContext& transaction, TableId tabl
   return table;
 }
 
-void NodeStore::drop_table(const TransactionContext& transaction, TableId table_id) {
+void NodeStore::drop_table(const TransactionContext& transaction, TableId table_id,
+                           bool is_retired) {
   open_table(transaction, table_id);
+  if (is_retired) writers_[transaction.gxid].retired_table_ids.insert(table_id);
   writers_[transaction.gxid].drops.emplace(table_id, transaction.subtransaction_id);
 }
 
@@ -150,6 +154,7 @@ std::vector<TableWrites> NodeStore::export_writes(Gxid gxid, ShardReplica replic
     if (table == nullptr) continue;
     TableWrites& writes = tables.emplace_back(table->export_writes(gxid));
     writes.is_dropped = writer.drops.contains(table_id);
+    writes.is_retired = writes.is_dropped && writer.retired_table_ids.contains(table_id);
     for (const SegmentRows& inserted : writes.inserted_segments) {
       writer.exported_segments.push_back(inserted.stored);
     }
@@ -181,7 +186,9 @@ void NodeStore::prepare(const TransactionContext& transaction, int64_t prepared_
     if (auto locks = table->get_locks().encode_locks(transaction.gxid); !locks.empty()) {
       record.locks.push_back({table_id, std::move(locks)});
     }
-    if (writer.drops.contains(table_id)) record.dropped_table_ids.push_back(table_id);
+    if (!writer.drops.contains(table_id)) continue;
+    record.dropped_table_ids.push_back(table_id);
+    if (writer.retired_table_ids.contains(table_id)) record.retired_table_ids.push_back(table_id);
   }
   writer.record_id = log_.insert_record(record);
   node_record_.epoch.position = std::max(node_record_.epoch.position, transaction.gxid + 1);
@@ -203,8 +210,14 @@ void NodeStore::settle(Gxid gxid, bool is_committed) {
     } else {
       table->abort(gxid);
     }
-    // A dropping transaction held an exclusive table lock, so no statement names the table again.
-    if (table->is_unused() || (is_commit && writer.drops.contains(table_id))) erase_table(table_id);
+    // A dropping transaction held an exclusive table lock, so only a reader of a past snapshot
+    // names the table again, and only if it is retired.
+    const bool is_dropped = is_commit && writer.drops.contains(table_id);
+    if (table->is_unused() || (is_dropped && !writer.retired_table_ids.contains(table_id))) {
+      erase_table(table_id);
+    } else if (is_dropped) {
+      table->retire(gxid);
+    }
   }
   if (writer.record_id != kInvalidRecordId) log_.erase_record(writer.record_id);
   if (!is_commit) return;
@@ -255,8 +268,14 @@ void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
 
 void NodeStore::clean_up() {
   VisibilityClassifier classifier(coverage_);
-  for (auto& [table_id, table] : tables_) {
-    if (has_replica(table_id.replica)) table.clean_up(classifier, first_reclassified_gxid_);
+  for (auto entry = tables_.begin(); entry != tables_.end();) {
+    auto& [table_id, table] = *entry++;
+    if (!has_replica(table_id.replica)) continue;
+    if (table.is_expired(classifier)) {
+      erase_table(table_id);
+    } else {
+      table.clean_up(classifier, first_reclassified_gxid_);
+    }
   }
   first_reclassified_gxid_ = UINT64_MAX;
 }

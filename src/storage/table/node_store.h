@@ -93,8 +93,9 @@ class ABSL_LOCKABLE NodeStore {
   // Returns null if the table has no rows, or if the node lacks the replica. A caller that takes
   // null for an empty table must call check_replica() under the same hold of the lock.
   Table* find_table(TableId table_id) MPP_REQUIRES(this);
-  // The table is removed when the transaction is settled as committed.
-  void drop_table(const TransactionContext& transaction, TableId table_id) MPP_REQUIRES(this);
+  // The table is removed, or else retired, when the transaction is settled as committed.
+  void drop_table(const TransactionContext& transaction, TableId table_id, bool is_retired = false)
+      MPP_REQUIRES(this);
 
   // Two-phase commit.
 
@@ -122,7 +123,7 @@ class ABSL_LOCKABLE NodeStore {
 
   // Background work.
 
-  // Runs Table::clean_up for the tables of all complete replicas.
+  // Runs Table::clean_up for the tables of all complete replicas, and removes the expired ones.
   void clean_up() MPP_REQUIRES(this);
   // `handler` is called under the lock when Table::note_key_searches() returns true.
   void set_key_directory_handler(std::function<void(TableId, std::vector<ColumnSchema>)> handler)
@@ -174,6 +175,8 @@ class ABSL_LOCKABLE NodeStore {
     std::set<TableId> table_ids;
     // Each with the subtransaction that dropped it.
     std::multimap<TableId, uint32_t> drops;
+    // Has an effect only for the tables in `drops`.
+    std::set<TableId> retired_table_ids;
     std::set<ShardReplica> exported_replicas;
     // See begin_write_set().
     std::set<ShardReplica> followed_replicas;

@@ -49,6 +49,8 @@ struct PreparedRecord {
   int64_t prepared_at = 0;
   std::vector<TableLocks> locks;
   std::vector<TableId> dropped_table_ids;
+  // The subset that the commit retires instead of removing it.
+  std::vector<TableId> retired_table_ids;
 };
 
 // The newest committed design of a table that a replica has learned of. Merges apply it to their
@@ -68,6 +70,9 @@ struct TableRecord {
   RowId next_row_id = 1;
   Gxid removed_move_horizon = kInvalidGxid;
   TableDesign design;
+  // Set if the table is retired: this committed transaction has dropped it, and cleanup removes it
+  // once no covered snapshot sees the table's creator without seeing that transaction.
+  Gxid dropper_gxid = kInvalidGxid;
 };
 
 // The physical design that a segment was written with.

@@ -156,6 +156,10 @@ std::string hash_to_content_key(std::string_view bytes) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
+std::string get_clone_content_key(const StoredSegment& source, StorageId target_id) {
+  return hash_to_content_key(fmt::format("{} {}", get_content_key(source), target_id));
+}
+
 const Vector* NumberedRows::find_column(ColumnNumber column_number) const {
   const auto entry = std::ranges::find(column_numbers, column_number);
   return entry == column_numbers.end() ? nullptr : &batch.columns[entry - column_numbers.begin()];
@@ -325,6 +329,19 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::import_damaged_file(
                                          metadata.file_name);
   stored->segment = files_.create_file(file_name, bytes, metadata.byte_count);
   if (!metadata.has_consecutive_row_ids) files_.save_row_ids(file_name, row_ids);
+  return stored;
+}
+
+std::shared_ptr<const StoredSegment> SegmentBuilder::clone_segment(const StoredSegment& source,
+                                                                   StorageId target_id,
+                                                                   SegmentMetadata metadata) const {
+  const std::string& source_name = source.metadata.file_name;
+  if (source_name.empty()) return store_segment(std::move(metadata), source.record_bytes);
+  auto stored = std::make_shared<StoredSegment>(std::move(metadata));
+  std::string& file_name = stored->metadata.file_name;
+  file_name = copy_checksum_to_file_name(
+      make_file_name(target_id, get_clone_content_key(source, target_id)), source_name);
+  stored->segment = files_.clone_file(file_name, source_name, source.metadata.byte_count);
   return stored;
 }
 

@@ -29,6 +29,9 @@ struct StoredSegment {
 // same rows at the same positions. For a file, it is the name up to the first period.
 std::string get_content_key(const StoredSegment& stored);
 std::string hash_to_content_key(std::string_view bytes);
+// Returns the content key of a clone of the file `source`. It differs from that of the source,
+// because a copy of a replica stores each key once, and no two tables may name one file.
+std::string get_clone_content_key(const StoredSegment& source, StorageId target_id);
 
 // Flat columns, each with its number.
 struct NumberedRows {
@@ -98,6 +101,12 @@ class SegmentBuilder {
   [[nodiscard]] std::shared_ptr<const StoredSegment> import_damaged_file(
       const SegmentMetadata& metadata, std::string_view bytes,
       std::span<const RowId> row_ids) const;
+  // Returns a segment of `target_id` with `metadata`, whose file is a hard link to that of
+  // `source`. The link is durable after sync_cloned_files().
+  [[nodiscard]] std::shared_ptr<const StoredSegment> clone_segment(const StoredSegment& source,
+                                                                   StorageId target_id,
+                                                                   SegmentMetadata metadata) const;
+  void sync_cloned_files() const { files_.sync_directories(); }
 
  private:
   [[nodiscard]] std::string make_file_name(StorageId storage_id,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "storage/storage_id.h"
 #include "storage/table/stamp_codec.h"
 
 namespace mpp {
@@ -50,6 +51,7 @@ void Table::restore_table(RecordId record_id, const TableRecord& record) {
   record_.next_row_id = std::max(record_.next_row_id, record.next_row_id);
   record_.removed_move_horizon = record.removed_move_horizon;
   record_.design = record.design;
+  record_.dropper_gxid = record.dropper_gxid;
 }
 
 void Table::restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSegment> stored,
@@ -145,7 +147,9 @@ void Table::visit_written_segments(Gxid gxid, Visit visit) {
 }
 
 TableWrites Table::export_writes(Gxid gxid) {
-  TableWrites writes{.storage_id = get_id().storage_id, .locks = locks_.encode_locks(gxid)};
+  TableWrites writes{.storage_id = get_id().storage_id,
+                     .locks = locks_.encode_locks(gxid),
+                     .clone_source_id = clone_source_id_};
   visit_written_segments(gxid, [&](SegmentId /*segment_id*/, const TableSegment& segment) {
     const RowVersions& versions = segment.versions;
     if (versions.get_owner() == gxid) {
@@ -196,6 +200,7 @@ void Table::commit(Gxid gxid) {
     has_changes = true;
   });
   if (has_changes) contents_.add_commit(gxid);
+  clone_source_id_ = 0;
   writers_.erase(gxid);
   locks_.release_locks(gxid);
 }
@@ -278,6 +283,18 @@ void Table::adopt_design(const SegmentDesign& design) {
   record_.design = std::move(new_design);
   for (const auto& [segment_id, segment] : segments_) catalog_.add_merge_candidate(segment_id);
   write_table_record();
+}
+
+void Table::retire(Gxid dropper_gxid) {
+  record_.dropper_gxid = dropper_gxid;
+  write_table_record();
+}
+
+bool Table::is_expired(VisibilityClassifier& classifier) const {
+  if (record_.dropper_gxid == kInvalidGxid) return false;
+  const auto creator = classifier.classify(get_creator_gxid(get_id().storage_id));
+  const auto dropper = classifier.classify(record_.dropper_gxid);
+  return creator && dropper && !classifier.is_version_needed(*creator, *dropper);
 }
 
 void Table::erase_all_records() {

@@ -79,6 +79,8 @@ class Table {
                       std::shared_ptr<const StoredSegment> stored, PositionSet dead_positions = {});
   void delete_rows(const TransactionContext& transaction, SegmentId segment_id,
                    PositionSet positions, bool is_moved);
+  // See TableWrites::clone_source_id. It is not durable.
+  void set_clone_source(StorageId storage_id) { clone_source_id_ = storage_id; }
   RowLocks& get_locks() { return locks_; }
 
   // These four do nothing unless `gxid` is a writer.
@@ -95,6 +97,10 @@ class Table {
   bool install_merged_segments(std::span<const MergedSegment> outputs);
   // Stores a committed `design` as the TableDesign, unless that has a higher version.
   void adopt_design(const SegmentDesign& design);
+  // See TableRecord::dropper_gxid.
+  void retire(Gxid dropper_gxid);
+  // Returns whether the table is retired, and no covered snapshot can read it.
+  [[nodiscard]] bool is_expired(VisibilityClassifier& classifier) const;
   void erase_all_records();
   // For a dropped table in a replica that the map no longer lists.
   void remove_committed_segments();
@@ -109,6 +115,7 @@ class Table {
       const DistributedSnapshot& from_snapshot, const TransactionContext& transaction) const;
 
   [[nodiscard]] TableId get_id() const { return record_.table_id; }
+  [[nodiscard]] Gxid get_dropper_gxid() const { return record_.dropper_gxid; }
   [[nodiscard]] const TableDesign& get_design() const { return record_.design; }
   std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
   [[nodiscard]] const std::map<SegmentId, TableSegment>& get_segments() const { return segments_; }
@@ -157,6 +164,7 @@ class Table {
   // The segments that each undecided transaction changed. Some may have been removed since.
   std::map<Gxid, absl::btree_set<SegmentId>> writers_;
   RowLocks locks_;
+  StorageId clone_source_id_ = 0;
 
   struct DirectoryDemand {
     std::vector<ColumnSchema> columns;

@@ -45,6 +45,9 @@ struct TableWrites {
   std::vector<SegmentRows> moved_rows;
   RowLocks::EncodedLocks locks;
   bool is_dropped = false;
+  bool is_retired = false;
+  // The storage whose files some of the inserted segments share, or 0.
+  StorageId clone_source_id = 0;
 };
 
 }  // namespace mpp

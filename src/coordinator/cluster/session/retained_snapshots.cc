@@ -228,8 +228,10 @@ std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, S
 }
 
 RetainedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader) {
-  std::optional<RetainedSnapshot> snapshot =
-      find_retained_snapshot(make_named_snapshot_key(name), reader);
+  SnapshotKey key = make_named_snapshot_key(name);
+  std::optional<RetainedSnapshot> snapshot = find_retained_snapshot(key, reader);
+  key.kind = SnapshotKind::kAutomatic;
+  if (!snapshot) snapshot = find_retained_snapshot(key, reader);
   if (!snapshot) throw_undefined_snapshot(name);
   return std::move(*snapshot);
 }

@@ -57,7 +57,8 @@ void drop_database_snapshots(Oid database_oid);
 // result stays covered until the current transaction ends, or the current subtransaction aborts.
 std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader);
 
-// As find_retained_snapshot(), for a user's snapshot. Throws kUndefinedObject if there is none.
+// As find_retained_snapshot(), for a named or else an automatic snapshot. Throws kUndefinedObject
+// if there is none.
 RetainedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader);
 
 // Returns the entries of the current database that `reader` sees.

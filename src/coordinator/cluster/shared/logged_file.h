@@ -23,6 +23,8 @@ inline constexpr RelFileNumber kClusterFileNumber = 9876;
 // Format version 1 used 9877.
 inline constexpr RelFileNumber kLayoutFileNumber = 9880;
 inline constexpr RelFileNumber kSnapshotFileNumber = 9882;
+// Exists once the previous file has been created, so that its loss is detected.
+inline constexpr RelFileNumber kSnapshotMarkerFileNumber = 9883;
 
 // Calls `update` with a locked copy of the block, which is created if necessary, and logs the
 // changes if it returns true. Then calls `on_logged`, still with the lock. Neither may throw. Only

@@ -60,15 +60,27 @@ void release_exclusive_lock(const LOCKTAG& tag) {
   call_postgres([&] { LockRelease(&tag, ExclusiveLock, false); });
 }
 
+bool has_marker_file() {
+  return std::filesystem::exists(get_logged_file_path(kSnapshotMarkerFileNumber));
+}
+
 // The file does not exist until the first snapshot is created.
 Header read_header() {
   const std::string path = get_logged_file_path(kSnapshotFileNumber);
-  if (!std::filesystem::exists(path)) return {};
-  const auto header =
-      deserialize<Header>(read_block(kSnapshotFileNumber, 0, serialize(Header()).size()));
-  if (header.format_version == 0) {
-    check_file_has_no_payload(kSnapshotFileNumber);
-  } else if (header.format_version != kFormatVersion) {
+  Header header;
+  if (std::filesystem::exists(path)) {
+    header = deserialize<Header>(read_block(kSnapshotFileNumber, 0, serialize(Header()).size()));
+    if (header.format_version == 0) check_file_has_no_payload(kSnapshotFileNumber);
+  }
+  if (header.format_version == 0 && has_marker_file()) {
+    throw Error(
+        sqlstate::kDataCorrupted,
+        fmt::format(R"(file "{}", the list of retained snapshots, is missing or empty)", path), {},
+        fmt::format(
+            R"(Promote the standby. To drop all snapshots instead, stop the coordinator and remove that file and "{}".)",
+            get_logged_file_path(kSnapshotMarkerFileNumber)));
+  }
+  if (header.format_version != 0 && header.format_version != kFormatVersion) {
     throw_error(sqlstate::kDataCorrupted, "file \"{}\" has format version {}, not {}", path,
                 header.format_version, kFormatVersion);
   }
@@ -96,6 +108,7 @@ void write_file(const SnapshotEntries& entries) {
     write_block(kSnapshotFileNumber, 0, serialize(Header{kFormatVersion}));
     call_postgres([] { XLogFlush(XactLastRecEnd); });
   }
+  if (!has_marker_file()) write_block(kSnapshotMarkerFileNumber, 0, serialize(kFormatVersion));
   const PayloadLocation payload = write_payload(kSnapshotFileNumber, header.payload, bytes);
   hit_fault_point("snapshot_list_before_header");
   write_block(kSnapshotFileNumber, 0, serialize(Header{kFormatVersion, payload}));

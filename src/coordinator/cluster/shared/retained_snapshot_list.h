@@ -22,6 +22,7 @@ namespace mpp {
 enum class SnapshotKind : uint8_t {
   kNamed,        // Created by mpp.create_snapshot().
   kDerivedBase,  // The base of a derived table. Its name is the oid of the index or view.
+  kAutomatic,    // Created for mpp.history_retention.
 };
 
 struct SnapshotKey {

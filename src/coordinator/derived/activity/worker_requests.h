@@ -14,6 +14,7 @@ namespace mpp {
 enum class WorkerKind : uint8_t {
   kScheduler,  // Decides what is due, and runs the short advances.
   kBuilder,    // Runs builds, folds and slow advances.
+  kHistory,    // Creates and expires automatic snapshots.
 };
 
 struct WorkerId {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <map>
+#include <set>
 
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shared_state.h"
@@ -11,6 +12,7 @@
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "coordinator/derived/worker/worker_process.h"
+#include "coordinator/history/automatic_snapshots.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -50,13 +52,13 @@ void stop_workers(int /*exit_code*/, Datum /*argument*/) {
 }
 
 // C-style code. The catalog caches need a database.
-List* list_valid_databases() {
+List* list_valid_databases(bool includes_templates) {
   List* database_oids = NIL;
   Relation catalog = table_open(DatabaseRelationId, AccessShareLock);
   TableScanDesc scan = table_beginscan_catalog(catalog, 0, nullptr);
   while (HeapTuple tuple = heap_getnext(scan, ForwardScanDirection)) {
     auto* database = static_cast<Form_pg_database>(GETSTRUCT(tuple));
-    if (!database_is_invalid_form(database))
+    if (!database_is_invalid_form(database) && (includes_templates || !database->datistemplate))
       database_oids = lappend_oid(database_oids, database->oid);
   }
   table_endscan(scan);
@@ -88,7 +90,9 @@ bool start_worker(WorkerId id, Worker& worker) {
   BackgroundWorker description =
       id.kind == WorkerKind::kScheduler
           ? describe_worker("pg_mpp view scheduler", "mpp_view_scheduler_main")
-          : describe_worker("pg_mpp view builder", "mpp_view_builder_main");
+      : id.kind == WorkerKind::kBuilder
+          ? describe_worker("pg_mpp view builder", "mpp_view_builder_main")
+          : describe_worker("pg_mpp history worker", "mpp_history_worker_main");
   description.bgw_main_arg = ObjectIdGetDatum(id.database_oid);
   description.bgw_notify_pid = MyProcPid;
   MemoryContext previous_context = MemoryContextSwitchTo(TopMemoryContext);
@@ -113,7 +117,7 @@ void supervise_worker(WorkerId id, Worker& worker) {
 }
 
 void supervise_workers() {
-  const List* database_oids = call_postgres(list_valid_databases);
+  const List* database_oids = call_postgres([] { return list_valid_databases(true); });
   remove_derived_activity(
       [&](Oid database_oid, Oid) { return !list_member_oid(database_oids, database_oid); });
   // The worker that has waited longest gets the next free slot.
@@ -134,6 +138,39 @@ void supervise_workers() {
   });
 }
 
+// Returns whether there is any such worker. A database that has automatic snapshots needs one to
+// drop them.
+bool request_history_workers() {
+  std::set<Oid> database_oids;
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
+  for (const SnapshotEntry& entry : *entries) {
+    if (entry.key.kind == SnapshotKind::kAutomatic) database_oids.insert(entry.key.database_oid);
+  }
+  if (is_history_retained()) {
+    foreach_oid(oid, call_postgres([] { return list_valid_databases(false); }))
+        database_oids.insert(oid);
+  }
+  for (const Oid oid : database_oids) workers[{oid, WorkerKind::kHistory}].is_requested = true;
+  return !database_oids.empty();
+}
+
+// Requests the history workers if they are due. Returns the time until their next turn, if any.
+std::optional<std::chrono::milliseconds> schedule_history_workers() {
+  static bool may_have_snapshots = true;
+  static std::optional<Clock::time_point> request_time;
+  if (!is_history_retained() && !may_have_snapshots) return std::nullopt;
+  if (!request_time || Clock::now() >= *request_time + get_history_interval()) {
+    if (const auto error =
+            try_transaction("", [] { may_have_snapshots = request_history_workers(); }))
+      elog(LOG, "could not request the history workers: %s", error->message.c_str());
+    request_time = may_have_snapshots ? std::optional(Clock::now()) : std::nullopt;
+  }
+  if (!request_time) return kMaintenancePollInterval;
+  return std::max(std::chrono::ceil<std::chrono::milliseconds>(
+                      *request_time + get_history_interval() - Clock::now()),
+                  std::chrono::milliseconds(0));
+}
+
 void run_launcher() {
   const auto request_workers_for_bases = [&] {
     const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
@@ -148,8 +185,9 @@ void run_launcher() {
   get_launcher_state().process_number = MyProcNumber;
   while (true) {
     for (const WorkerId id : take_worker_requests()) workers[id].is_requested = true;
+    const std::optional<std::chrono::milliseconds> history_timeout = schedule_history_workers();
     if (workers.empty()) {
-      wait_for_work(std::nullopt);
+      wait_for_work(history_timeout);
       continue;
     }
     if (const auto error = try_transaction("", supervise_workers))

@@ -1,4 +1,5 @@
 #include "coordinator/query/binder/table_statistics.h"
+#include "coordinator/cluster/session/transaction.h"
 
 #include <numeric>
 
@@ -141,8 +142,10 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, Sna
       .row_count = is_joined ? estimate_joined_table_rows(relation) : estimate_table_rows(relation),
       .sort_columns = descriptor->schema.order_by};
   // An old snapshot can see the transaction's own row beside a deleted one with the same key.
+  // A past snapshot can have NULLs in a column that is now NOT NULL.
   const bool are_keys_unique =
-      !IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny());
+      !is_reading_past() &&
+      (!IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny()));
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
     if (are_keys_unique && std::ranges::all_of(key.columns, [&](ColumnNumber column) {
           return TupleDescCompactAttr(relation->rd_att, column - 1)->attnullability ==

@@ -3,24 +3,19 @@
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
-#include "coordinator/query/analysis/nested_types.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/history/retired_storages.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
-#include "access/table.h"
-#include "access/transam.h"
 #include "catalog/namespace.h"
-#include "catalog/pg_constraint.h"
 #include "catalog/pg_inherits.h"
-#include "catalog/pg_type.h"
 #include "miscadmin.h"
-#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rls.h"
-#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -86,36 +81,6 @@ void check_visible_members_are_scanned(Oid table_oid, const absl::flat_hash_set<
   }
 }
 
-// C-style code. Returns whether `domain_oid` has a pg_constraint row of `first_gxid` or a later id.
-bool has_constraint_since(Oid domain_oid, Gxid first_gxid) {
-  Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
-  ScanKeyData key;
-  ScanKeyInit(&key, Anum_pg_constraint_contypid, BTEqualStrategyNumber, F_OIDEQ,
-              ObjectIdGetDatum(domain_oid));
-  SysScanDesc scan = systable_beginscan(catalog, ConstraintTypidIndexId, true, nullptr, 1, &key);
-  bool is_found = false;
-  while (HeapTuple tuple = systable_getnext(scan)) {
-    // A retained snapshot does not prevent freezing, which preserves only the raw xmin.
-    const Gxid next_gxid = U64FromFullTransactionId(ReadNextFullTransactionId());
-    const uint32 age = static_cast<uint32>(next_gxid) - HeapTupleHeaderGetRawXmin(tuple->t_data);
-    is_found |= first_gxid + age <= next_gxid;
-  }
-  systable_endscan(scan);
-  table_close(catalog, AccessShareLock);
-  return is_found;
-}
-
-// C-style code. Returns the name of such a domain that `type_oid` is or contains, or nullptr.
-const char* find_domain_constrained_since(Oid type_oid, Gxid first_gxid) {
-  foreach_oid(oid, list_nested_types(type_oid)) {
-    if (oid >= FirstNormalObjectId && get_typtype(oid) == TYPTYPE_DOMAIN &&
-        has_constraint_since(oid, first_gxid)) {
-      return format_type_be(oid);
-    }
-  }
-  return nullptr;
-}
-
 // ALTER DOMAIN validates no deleted row. The bound is the snapshot's xmin, because a constraint
 // may have the id of a subtransaction, which running_gxids omits.
 std::optional<std::string> describe_new_constraint(Oid table_oid,
@@ -157,7 +122,7 @@ std::optional<std::string> describe_missing_rows(const List* member_oids,
     const OpenRelation member(member_oid, NoLock);
     if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) continue;
     const bool is_old_storage = past.snapshot.is_finished(
-        get_creator_gxid(describe_table(member.get())->schema.storage_id));
+        get_creator_gxid(describe_visible_table(member.get(), nullptr)->schema.storage_id));
     // A new member with a new storage has no rows in the snapshot.
     if (is_old_storage == past_oids.contains(member_oid)) continue;
     return fmt::format(R"(Table "{}" was {} after snapshot "{}".)", RelationGetRelationName(member),
@@ -177,10 +142,8 @@ std::optional<std::string> describe_missing_rows(const List* member_oids,
 void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past,
                            std::string_view snapshot_name) {
   if (auto detail = describe_missing_rows(member_oids, past, snapshot_name)) {
-    throw Error(sqlstate::kObjectNotInPrerequisiteState,
-                fmt::format(R"(the rows of table "{}" in snapshot "{}" are not available)",
-                            find_table_name(linitial_oid(member_oids)), snapshot_name),
-                std::move(*detail));
+    throw_unavailable_rows(find_table_name(linitial_oid(member_oids)), snapshot_name,
+                           std::move(*detail));
   }
 }
 
@@ -245,6 +208,13 @@ TableHistory::TableHistory(ChangeRequest request, const List* member_oids, Snaps
 }
 
 VersionRange TableHistory::select_versions(Relation member, StorageId storage_id) const {
+  // to_snapshot may be after the retirement of the storage that mpp.read_as_of has selected.
+  if (is_reading_past() && to_snapshot_ &&
+      storage_id != describe_table(member)->schema.storage_id) {
+    throw_missing_history(fmt::format(
+        R"(Table "{}" was truncated or rewritten after the snapshot of mpp.read_as_of.)",
+        RelationGetRelationName(member)));
+  }
   if (!to_member_oids_.contains(member->rd_id)) return {from_snapshot_, from_snapshot_};
   const bool is_old_storage = from_snapshot_.is_finished(get_creator_gxid(storage_id));
   const bool is_old_member = from_member_oids_.contains(member->rd_id);

@@ -22,7 +22,7 @@ Oid find_local_member(const List* member_oids);
 bool has_leaf_member(const List* member_oids);
 
 // Throws unless a scan of `member_oids`, a result of list_table_members(), at `past` returns
-// exactly the rows that the table had then.
+// exactly the rows that the table had then. Precondition: `past` is that of mpp.read_as_of.
 void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past,
                            std::string_view snapshot_name);
 

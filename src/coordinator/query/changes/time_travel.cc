@@ -1,6 +1,7 @@
 #include "coordinator/query/changes/time_travel.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 
@@ -8,13 +9,17 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/derived/catalog/storage_table.h"
+#include "coordinator/history/automatic_snapshots.h"
+#include "coordinator/history/retired_storages.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/changes/table_history.h"
 #include "postgres/postgres_objects.h"
+#include "storage/storage_id.h"
 
 extern "C" {
 #include "catalog/namespace.h"
 #include "nodes/nodeFuncs.h"
+#include "optimizer/cost.h"
 #include "rewrite/rowsecurity.h"
 #include "tcop/utility.h"
 #include "utils/guc.h"
@@ -30,9 +35,46 @@ char* read_as_of;
 
 // The value of `read_as_of` at the transaction's first query, and the snapshot that it names.
 std::optional<std::string> selected_name;
-RetainedSnapshot selected_snapshot;
+PastSnapshot selected_snapshot;
+
+using SharedDescriptor = std::shared_ptr<const TableDescriptor>;
+// By the tables' current descriptors.
+absl::flat_hash_map<SharedDescriptor, SharedDescriptor> past_descriptors;
+
+// Returns the current descriptor for a table that had no storage, or whose storage is lost.
+// check_past_rows_exist() refuses such a table unless it is a new partition.
+SharedDescriptor describe_past_table(Relation table) {
+  const DistributedSnapshot& past = selected_snapshot.state.snapshot;
+  SharedDescriptor current = describe_table(table);
+  if (past.is_finished(get_creator_gxid(current->schema.storage_id))) return current;
+  if (const auto entry = past_descriptors.find(current); entry != past_descriptors.end())
+    return entry->second;
+  const std::optional<RetiredStorage> storage = find_retired_storage(table->rd_id, past);
+  const SharedDescriptor descriptor =
+      storage ? std::make_shared<TableDescriptor>(
+                    describe_retired_storage(table, *storage, past, selected_snapshot.name))
+              : current;
+  return past_descriptors[current] = descriptor;
+}
+
+// A default partition has the rows of the partitions that were created since, and a partition may
+// have been attached again with other bounds. Scans still skip segments by their own bounds.
+// A rollback to a savepoint undoes these settings, so each statement repeats them.
+void disable_constraint_optimizations() {
+  for (const auto& [name, is_enabled] :
+       {std::pair("constraint_exclusion", constraint_exclusion != CONSTRAINT_EXCLUSION_OFF),
+        {"enable_partition_pruning", enable_partition_pruning},
+        {"enable_partitionwise_join", enable_partitionwise_join},
+        {"enable_partitionwise_aggregate", enable_partitionwise_aggregate}}) {
+    if (!is_enabled) continue;
+    call_postgres([&] {
+      set_config_option(name, "off", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_LOCAL, true, 0, false);
+    });
+  }
+}
 
 void select_snapshot(Snapshot reader) {
+  if (is_reading_past() || *read_as_of != '\0') disable_constraint_optimizations();
   if (selected_name == read_as_of) return;
   const bool is_past = *read_as_of != '\0';
   if (selected_name || (is_past && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
@@ -42,8 +84,8 @@ void select_snapshot(Snapshot reader) {
                 "Set it before that statement, or start a new transaction.");
   }
   if (is_past) {
-    selected_snapshot = resolve_named_snapshot(read_as_of, reader);
-    set_past_snapshot(selected_snapshot.snapshot);
+    selected_snapshot = resolve_past_snapshot(read_as_of, reader);
+    set_past_snapshot(selected_snapshot.state.snapshot);
   }
   selected_name = read_as_of;
 }
@@ -94,7 +136,7 @@ void check_planned_tables(const PlannedStmt& plan) {
     if (!call_postgres([&] { return is_user_table(table_oid); }) || is_derived_table(table_oid))
       return;
     const List* members = list_table_members(table_oid);
-    check_past_rows_exist(members, selected_snapshot, read_as_of);
+    check_past_rows_exist(members, selected_snapshot.state, selected_snapshot.name);
     foreach_oid(member_oid, members) member_oids.insert(member_oid);
   };
   foreach_node(RTEPermissionInfo, permission, plan.permInfos) {
@@ -139,7 +181,7 @@ void define_time_travel_settings() {
     if (read_as_of != nullptr && std::string_view(new_value) != read_as_of) ResetPlanCache();
   };
   DefineCustomStringVariable(
-      "mpp.read_as_of", "The named snapshot that queries read.",
+      "mpp.read_as_of", "The snapshot name or the timestamp that queries read.",
       "An empty string selects the current rows.", &read_as_of, "", PGC_USERSET,
       GUC_EXPLAIN | GUC_DISALLOW_IN_FILE,
       [](char** value, void**, GucSource source) {
@@ -147,6 +189,20 @@ void define_time_travel_settings() {
         return **value == '\0' || (source >= PGC_S_CLIENT && source != PGC_S_TEST);
       },
       invalidate_plans, nullptr);
+  define_history_settings();
+  set_past_table_callback(describe_past_table);
+}
+
+void prepare_past_planning() {
+  if (*read_as_of == '\0' && !is_reading_past()) return;
+  // A planner call without a snapshot reads no table.
+  if (ActiveSnapshotSet()) call_cpp([] { select_snapshot(GetActiveSnapshot()); });
+}
+
+void hide_current_constraints(Oid table_oid, RelOptInfo* table) {
+  if (!is_reading_past() || !is_user_table(table_oid)) return;
+  table->notnullattnums = nullptr;
+  table->indexlist = NIL;
 }
 
 void prepare_past_query(QueryDesc& query) {
@@ -165,18 +221,22 @@ void prepare_past_query(QueryDesc& query) {
 void prepare_past_utility(Node* statement) {
   if (*read_as_of == '\0' && !is_reading_past()) return;
   if (!is_read_only_utility(statement)) refuse_write(CreateCommandName(statement));
+  // A cursor can start further scans.
+  if (IsA(statement, FetchStmt)) call_cpp(disable_constraint_optimizations);
   if (!IsA(statement, CopyStmt) || castNode(CopyStmt, statement)->relation == nullptr) return;
   const Oid table_oid =
       RangeVarGetRelid(castNode(CopyStmt, statement)->relation, AccessShareLock, false);
   call_cpp([&] {
     select_snapshot(GetActiveSnapshot());
     if (!is_derived_table(table_oid))
-      check_past_rows_exist(list_table_members(table_oid), selected_snapshot, read_as_of);
+      check_past_rows_exist(list_table_members(table_oid), selected_snapshot.state,
+                            selected_snapshot.name);
   });
 }
 
 void reset_time_travel() {
   selected_name.reset();
+  past_descriptors.clear();
   set_past_snapshot(std::nullopt);
 }
 

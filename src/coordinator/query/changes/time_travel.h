@@ -7,11 +7,17 @@
 
 extern "C" {
 #include "executor/execdesc.h"
+#include "nodes/pathnodes.h"
 }
 
 namespace mpp {
 
 void define_time_travel_settings();
+
+// These two keep the planner from relying on constraints and partition bounds, which past rows may
+// violate. The first runs before a statement is planned, and the second for each of its tables.
+void prepare_past_planning();
+void hide_current_constraints(Oid table_oid, RelOptInfo* table);
 
 // These two run before each statement. They select the transaction's snapshot, and refuse writes
 // and tables without history.

@@ -1,6 +1,7 @@
 #include "coordinator/query/planning/scan_reduction.h"
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/table_statistics.h"
@@ -22,7 +23,8 @@ constexpr double kMinRowCount = 5000;
 
 // The rows of a replicated table have a different locator on each node.
 bool is_reducible(const RangeTblEntry& entry) {
-  return entry.rtekind == RTE_RELATION && call_cpp([&] {
+  // The placement in a past snapshot may be another one.
+  return entry.rtekind == RTE_RELATION && !is_reading_past() && call_cpp([&] {
            const OpenRelation table(entry.relid);
            return is_distributed_table(table.get()) && !table->rd_rel->relhassubclass &&
                   describe_table(table.get())->placement != Placement::kReplicated &&

@@ -3,6 +3,7 @@
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/view_rows.h"
+#include "coordinator/history/retired_storages.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -83,8 +84,10 @@ Datum mpp_create_snapshot(PG_FUNCTION_ARGS) {
 PG_FUNCTION_INFO_V1(mpp_drop_snapshot);
 Datum mpp_drop_snapshot(PG_FUNCTION_ARGS) {
   const char* name = mpp::prepare_snapshot_change(fcinfo, "mpp.drop_snapshot()");
-  mpp::call_cpp(
-      [&] { mpp::drop_retained_snapshot(mpp::make_named_snapshot_key(name), mpp::check_owner); });
+  mpp::call_cpp([&] {
+    mpp::drop_retained_snapshot(mpp::make_named_snapshot_key(name), mpp::check_owner);
+    mpp::delete_expired_storage_records();
+  });
   PG_RETURN_VOID();
 }
 

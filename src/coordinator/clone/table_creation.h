@@ -1,0 +1,18 @@
+#pragma once
+
+// Creates a table from a TableDefinition, with the current user's privileges. Functions throw Error
+// or PostgresError.
+
+#include "coordinator/history/table_definition.h"
+
+namespace mpp {
+
+// Creates an empty table that can read the segments of the defined one: it has the same column
+// numbers, missing values and placement. It also gets the defaults, and those constraints that hold
+// in a snapshot with `xmin`; these are removed from `definition`. Returns the table's oid.
+Oid create_defined_table(RangeVar* name, TableDefinition& definition, Gxid xmin);
+
+// Adds and validates definition.constraints. One that the rows violate causes only a warning.
+void add_remaining_constraints(Oid table_oid, const TableDefinition& definition);
+
+}  // namespace mpp
