@@ -18,8 +18,8 @@ macro(add_update_script from to)
 endmacro()
 add_update_script(0.1.0 0.2.0)
 add_update_script(0.2.0 0.2.1 99_privileges.sql)
-# The files numbered 40 to 59 create only objects that 0.2.1 lacks.
-file(GLOB new_fragments CONFIGURE_DEPENDS [45][0-9]_*.sql)
+# The files numbered 40 to 89 create only objects that 0.2.1 lacks.
+file(GLOB new_fragments CONFIGURE_DEPENDS [4-8][0-9]_*.sql)
 add_update_script(0.2.1 ${PROJECT_VERSION} ${new_fragments} 99_privileges.sql)
 add_custom_target(extension_script ALL DEPENDS ${script} ${update_scripts})
 
