@@ -1,4 +1,4 @@
-"""Snapshots and clones keep their rows through seeded random faults and procedures, beside writers."""
+"""Snapshots and clones keep their rows through seeded faults and procedures, beside writers."""
 
 import itertools
 import random
