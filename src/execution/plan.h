@@ -153,7 +153,16 @@ enum class AggregateFunction : uint8_t {
   // Non-empty strings, in an order that is arbitrary but the same for all aggregates of a group.
   // Not a window function.
   kConcatenate,
+  // Of kInt64 hashes, and of kFloat64 values; see common/*_sketch.h. The result is an encoded
+  // state. Not window functions.
+  kDistinctSketch,
+  kPercentileSketch,
 };
+
+constexpr bool is_sketch(AggregateFunction function) {
+  return function == AggregateFunction::kDistinctSketch ||
+         function == AggregateFunction::kPercentileSketch;
+}
 
 // Every function can be combined across nodes by another of these functions. The binder expresses
 // avg, bool_and, variance and the like with them and a projection.

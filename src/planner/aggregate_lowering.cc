@@ -181,7 +181,8 @@ Aggregate split_nullable_aggregate(QueryPlan& plan, Aggregate& aggregate,
 
 bool depends_on_duplicates(AggregateFunction function) {
   return function == AggregateFunction::kCount || function == AggregateFunction::kSum ||
-         function == AggregateFunction::kMoments;
+         function == AggregateFunction::kMoments ||
+         function == AggregateFunction::kPercentileSketch;
 }
 
 void lower_aggregates(QueryPlan& plan, PlanNode& node) {

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "common/vector_builder.h"
+#include "execution/aggregate/sketch_accumulators.h"
 #include "execution/aggregate/statistics_accumulators.h"
 #include "execution/expression/float_arithmetic.h"
 #include "execution/expression/interval_arithmetic.h"
@@ -212,6 +213,7 @@ Vector AggregateDefinition::aggregate_single_rows(const Batch& batch) const {
   }
   Vector values = flatten_vector(batch.columns[*argument_index]);
   if (function == AggregateFunction::kMoments) values = encode_single_moments(values);
+  if (is_sketch(function)) values = encode_single_sketches(function, values);
   values.type_id = result_type;
   values.nulls = skipped;
   return values;
@@ -243,6 +245,9 @@ std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
       return make_moments(call);
     case AggregateFunction::kKeySample:
       return make_key_sample(call);
+    case AggregateFunction::kDistinctSketch:
+    case AggregateFunction::kPercentileSketch:
+      return make_sketch_accumulator(call);
     case AggregateFunction::kConcatenate:
       return make_concatenation(call);
     default:

@@ -4,7 +4,9 @@
 #include <bit>
 #include <tuple>
 
+#include "common/distinct_sketch.h"
 #include "common/hash.h"
+#include "common/percentile_sketch.h"
 #include "execution/expression/float_arithmetic.h"
 #include "execution/expression/moments.h"
 #include "storage/encoding/order_key.h"
@@ -124,7 +126,25 @@ void register_statistics_kernels(KernelRegistry& registry) {
     registry.add_vector_function(
         {"hash_key"}, {value_class},
         {.can_raise_error = false, .is_expensive = false, .accepts_opaque = true}, hash_key_values);
+    registry.add_vector_function(
+        {"hash_value"}, {value_class},
+        {.can_raise_error = false, .is_expensive = false, .accepts_opaque = true},
+        [](TypeId type_id, Arguments arguments) {
+          Vector hashes = hash_key_values(type_id, arguments);
+          hashes.nulls = get_null_mask(arguments[0]);
+          return hashes;
+        });
   }
+  registry.add_row_function({"estimate_count"}, kCheapAndTotal, [](Text state) {
+    DistinctSketch sketch;
+    sketch.merge_state(state);
+    return sketch.estimate_count();
+  });
+  registry.add_row_function({"estimate_percentile"}, kCheap, [](Text state, double fraction) {
+    PercentileSketch sketch;
+    sketch.merge_state(state);
+    return sketch.estimate_percentile(fraction);
+  });
   registry.add_vector_function(
       {"find_hash_bucket"}, {ValueClass::kInteger, ValueClass::kInteger},
       {.can_raise_error = false, .is_expensive = false, .is_variadic = true}, find_hash_buckets);

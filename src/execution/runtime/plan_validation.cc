@@ -296,7 +296,8 @@ class NodeValidator {
     require(aggregation.grouping_sets.empty(), "grouping sets were not expanded");
     check_columns(aggregation.keys);
     for (const Aggregate& aggregate : aggregation.aggregates) {
-      require(aggregate.function <= AggregateFunction::kConcatenate && !aggregate.is_distinct &&
+      require(aggregate.function <= AggregateFunction::kPercentileSketch &&
+                  !aggregate.is_distinct &&
                   (aggregate.argument || aggregate.function == AggregateFunction::kCountRows),
               "an aggregate is invalid");
       if (aggregate.argument) check_column(*aggregate.argument);

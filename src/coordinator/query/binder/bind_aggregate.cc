@@ -1,5 +1,6 @@
 #include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
+#include "coordinator/query/binder/approximate_aggregates.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/hypothetical_aggregates.h"
@@ -371,6 +372,11 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     convert_row_to_json(call, arguments);
     std::optional<Expression> filter =
         bind_call_arguments(arguments, aggregate->aggfilter, call.arguments, scope);
+    if (is_approximate_aggregate(call.function_oid)) {
+      primitives.start_call(std::move(filter), call.is_distinct);
+      values.emplace_back(function, expand_approximate_aggregate(call, primitives));
+      continue;
+    }
     if ((aggregate->aggorder != NIL || has_sorted_input(query)) &&
         depends_on_order(call, aggregate->aggorder != NIL)) {
       throw UnsupportedQuery("an aggregate whose result depends on the order of its input");

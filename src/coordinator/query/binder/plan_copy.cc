@@ -11,7 +11,7 @@ namespace {
 bool is_aggregate_repeatable(const QueryPlan& plan, AggregateFunction function, ColumnId argument) {
   using enum AggregateFunction;
   const Type type = plan.column_types[argument];
-  return function == kCount || (function == kSum && !is_float(type.id)) ||
+  return function == kCount || is_sketch(function) || (function == kSum && !is_float(type.id)) ||
          ((function == kMin || function == kMax) && !has_distinguishable_equals(type));
 }
 

@@ -25,8 +25,17 @@ constexpr size_t kMaxListedValueCount = 20;
 constexpr const char* kHiddenValue = "?";
 
 constexpr const char* kComparisonNames[] = {"=", "<>", "<", "<=", ">", ">="};
-constexpr const char* kAggregateNames[] = {"count",     "count",   "sum",        "min", "max",
-                                           "any_value", "moments", "key_sample", "list"};
+constexpr const char* kAggregateNames[] = {"count",
+                                           "count",
+                                           "sum",
+                                           "min",
+                                           "max",
+                                           "any_value",
+                                           "moments",
+                                           "key_sample",
+                                           "list",
+                                           "distinct_sketch",
+                                           "percentile_sketch"};
 constexpr const char* kJoinNames[] = {
     "Join",      "Left Join",       "Right Join",      "Full Join",   "Semi Join",
     "Anti Join", "Right Semi Join", "Right Anti Join", "Single Join", "Mark Join"};
