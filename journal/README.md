@@ -114,6 +114,8 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Checking the promises](promise-check.md)
 - [PostgreSQL's regression suite on distributed tables](regression-suite.md)
 - [Schema changes](schema-changes.md)
+- [Staging statements on the data nodes](staging.md)
+- [Approximate distinct counts and percentiles](approximate-aggregates.md)
 - [Intermittent test failures](intermittent-test-failures.md)
 - [The duration of `make test`](test-duration.md)
 - [The figures of release 0.1.0](release-0.1-figures.md)

@@ -43,6 +43,7 @@ void DistinctSketch::merge_state(std::string_view state) {
   }
   if (state.size() % sizeof(uint64_t) != 0 || state.size() > kMaxExactCount * sizeof(uint64_t))
     throw_error(sqlstate::kProtocolViolation, "a distinct sketch has {} bytes", state.size());
+  if (registers_.empty() && hashes_.empty()) hashes_.reserve(state.size() / sizeof(uint64_t));
   for (uint64_t hash = 0; !state.empty(); state.remove_prefix(sizeof hash)) {
     std::memcpy(&hash, state.data(), sizeof hash);
     add_value(hash);

@@ -27,6 +27,8 @@ class DistinctSketch {
   // `state` is a result of encode_state(). Throws Error if it is invalid.
   void merge_state(std::string_view state);
   [[nodiscard]] std::string encode_state() const;
+  // Returns the state of one value. Short states may be concatenated, up to 8 kB.
+  static uint64_t make_single_state(uint64_t hash) { return hash; }
 
   [[nodiscard]] int64_t estimate_count() const;
   [[nodiscard]] size_t get_heap_bytes() const {

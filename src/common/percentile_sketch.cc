@@ -35,6 +35,7 @@ void PercentileSketch::add_value(double value, int64_t count) {
 void PercentileSketch::merge_state(std::string_view state) {
   if (state.empty() || state.size() % sizeof(Bucket) != 0)
     throw_error(sqlstate::kProtocolViolation, "a percentile sketch has {} bytes", state.size());
+  if (buckets_.empty()) buckets_.reserve(state.size() / sizeof(Bucket));
   for (Bucket bucket; !state.empty(); state.remove_prefix(sizeof bucket)) {
     std::memcpy(&bucket, state.data(), sizeof bucket);
     add_value(bucket.least_value, bucket.count);

@@ -14,11 +14,17 @@ namespace mpp {
 class PercentileSketch {
  public:
   using Input = double;
+  struct Bucket {
+    double least_value = 0;
+    int64_t count = 0;
+  };
 
   void add_value(double value, int64_t count = 1);
   // `state` is a result of encode_state(). Throws Error if it is invalid.
   void merge_state(std::string_view state);
   [[nodiscard]] std::string encode_state() const;
+  // Returns the state of one value. States may be concatenated.
+  static Bucket make_single_state(double value) { return {value, 1}; }
 
   // Returns the least value in the bucket of percentile_disc(fraction). Throws Error unless
   // `fraction` is between 0 and 1. Precondition: a value has been added.
@@ -28,10 +34,6 @@ class PercentileSketch {
   }
 
  private:
-  struct Bucket {
-    double least_value = 0;
-    int64_t count = 0;
-  };
   // The keys have the order of the values.
   using Buckets = absl::flat_hash_map<int64_t, Bucket>;
 

@@ -86,6 +86,7 @@ def test_query_forms_have_the_results_of_heap_tables(facts, connection):
         f"SELECT {calls} FROM facts WHERE id < 0",
         f"SELECT {calls} FROM facts GROUP BY id",
         f"SELECT {calls} FROM facts GROUP BY id % 20000",
+        f"SELECT {calls} FROM facts GROUP BY floor(id ^ 0.25)",
         f"SELECT {calls}, count(DISTINCT digits) FROM facts GROUP BY CUBE (kind, digits)",
         f"SELECT {calls}, mode() WITHIN GROUP (ORDER BY digits) FROM facts GROUP BY kind",
         f"SELECT n % 2, {calls} FROM facts JOIN kinds USING (kind) GROUP BY 1",
