@@ -29,14 +29,14 @@ PlanNode& skip_projections(PlanNode& node) {
   return get_operator<ProjectOperator>(node) ? skip_projections(node.children[0]) : node;
 }
 
-// Returns whether evaluating the expression a second time costs little compared with grouping.
+// Returns whether a second evaluation gives the same value, and costs little beside grouping.
 bool is_cheap(const Expression& expression) {
   return !has_subexpression(expression, [](const Expression& part) {
     const auto is_string_column = [](const Expression& argument) {
       return argument.kind != ExpressionKind::kConstant &&
              get_physical_type(argument.type.id) == PhysicalType::kString;
     };
-    return part.kind == ExpressionKind::kPostgresCall ||
+    return part.kind == ExpressionKind::kPostgresCall || part.is_volatile ||
            (part.kind == ExpressionKind::kFunction &&
             std::ranges::any_of(part.arguments, is_string_column));
   });

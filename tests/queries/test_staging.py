@@ -184,3 +184,20 @@ def test_join_table_with_random_values_is_not_cached(connection, build_side):
     )
     query = f"SELECT DISTINCT token FROM ({build_side}) JOIN events USING (id)"
     assert len({frozenset(connection.execute(query)) for _ in range(4)}) == 4
+
+
+def test_random_group_key_is_evaluated_once(connection):
+    connection.execute(
+        "CREATE TABLE pairs AS SELECT n / 2 AS id FROM generate_series(0, 399999) n; ANALYZE pairs"
+    )
+    # Group pruning evaluates the keys a second time, in a filter.
+    query = "SELECT id + floor(random() * 2)::int, count(*) FROM pairs GROUP BY 1 LIMIT 5"
+    assert "find_hash_bucket" not in str(explain(connection, query))
+    assert "find_hash_bucket" in str(explain(connection, query.replace("random()", "0.7")))
+
+
+def test_random_join_condition_is_evaluated_for_each_pair(source):
+    source.execute("CREATE TABLE bounds AS SELECT 0::float AS bound FROM generate_series(1, 20)")
+    query = """SELECT count(*) FROM source JOIN bounds ON bound + random() < id * 0::float + 0.5
+      WHERE id <= 2000 GROUP BY id"""
+    assert len(set(source.execute(query))) > 5

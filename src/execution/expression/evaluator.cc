@@ -254,8 +254,9 @@ ExpressionProperties analyze_expression(const Expression& expression) {
       properties.is_expensive |= node.arguments.size() > kMaxComparedListLength + 1;
     }
     properties.is_volatile |= node.is_volatile;
-    if ((node.kind == ExpressionKind::kFunction && !node.is_volatile) ||
-        node.kind == ExpressionKind::kPostgresCall) {
+    // A value generator has no kernel entry. Like a PostgreSQL call, it then counts as able to
+    // fail, which keeps rewrites from moving or repeating it.
+    if (node.kind == ExpressionKind::kFunction || node.kind == ExpressionKind::kPostgresCall) {
       const bool is_postgres_call = node.kind == ExpressionKind::kPostgresCall;
       const KernelEntry* entry = is_postgres_call ? nullptr : KernelRegistry::find_entry(node);
       const KernelTraits traits = entry != nullptr ? entry->traits : kExpensive;

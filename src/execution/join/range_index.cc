@@ -33,7 +33,7 @@ bool is_computed_from(const Expression& expression, std::span<const ColumnId> co
     const bool is_column = part.kind == ExpressionKind::kColumn;
     has_column = has_column || is_column;
     is_computable = is_computable && part.kind != ExpressionKind::kPostgresCall &&
-                    (!is_column || contains_column(columns, part.column_id));
+                    !part.is_volatile && (!is_column || contains_column(columns, part.column_id));
   });
   return has_column && is_computable;
 }
