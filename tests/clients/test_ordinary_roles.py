@@ -204,6 +204,7 @@ def test_only_reporting_functions_are_callable(analyst):
     functions = analyst.execute(
         "SELECT proname FROM pg_proc WHERE pronamespace = 'mpp'::regnamespace"
         " AND has_function_privilege(oid, 'EXECUTE') AND proname !~ '^get_|^pg_.*_size$'"
+        " AND prokind <> 'a'"
     )
     # advise_views changes nothing. The others check the caller's privileges on their argument.
     assert {name for (name,) in functions} == {
@@ -212,6 +213,11 @@ def test_only_reporting_functions_are_callable(analyst):
         "clone_table",
         "fold_view",
     }
+
+
+def test_approximate_aggregates_are_callable(analyst):
+    query = "SELECT mpp.approx_count_distinct(n), mpp.approx_percentile(n, 0.5)"
+    assert analyst.execute(f"{query} FROM generate_series(1, 3) AS n").fetchone() == (3, 2)
 
 
 @pytest.mark.parametrize("function", ["advance_view", "fold_view"])

@@ -18,3 +18,7 @@ CREATE AGGREGATE mpp.approx_percentile(value float8, fraction float8) (
   PARALLEL = SAFE);
 COMMENT ON AGGREGATE mpp.approx_percentile(float8, float8) IS
   'A value of the input that is at most 0.4% below percentile_disc(fraction)';
+
+-- PostgreSQL checks the privileges of an aggregate's owner on these.
+REVOKE EXECUTE ON FUNCTION mpp.add_distinct_value, mpp.estimate_distinct_count,
+  mpp.add_percentile_value, mpp.estimate_percentile FROM PUBLIC;
