@@ -71,3 +71,17 @@ The cost model now charges for that, and the copy by facility has the tracking n
 
 `trial_balance` is a fifth of the mix and reads the table, at 4 ns a row against a memory limit of 0.5. A copy in the order of its
 groups would exceed the budget. The joins with `claims` spend 12% to 18% in a Bloom filter, which a coarse bitmap over the sorted keys could precede.
+
+## The main job
+
+8 nodes with mirrors, the coordinator and the clients shared 8 cores of an idle machine, with 80 million shipments and the default writes.
+`main-job` measured 15 s after 9 s of warmup, directly after a restart, and the rows ran alternately. The totals reconciled, and 2 to 4 reports per
+run with copies equalled those on the tables. No report was replayed on DuckDB, nor was DuckDB timed.
+
+| | Thousands of reports an hour | Commit p99 (ms) |
+|---|---|---|
+| Base tables, `29d431e4` | 456; 424; 410 | 52 to 61 |
+| The old copies, `6c6687d8` | 428; 424; 452 | 62 to 77 |
+| The new copies, `29d431e4` | 447; 489; 479 | 50 to 64 |
+
+By the medians the new copies give 1.13 times the tables' rate, and lose one of the three pairs. The target of 7x DuckDB needs 1.37, and is missed.
