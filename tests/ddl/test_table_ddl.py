@@ -261,6 +261,15 @@ def test_analyze_samples_all_nodes(connection):
     assert 4500 < connection.execute(sample).fetchone()[0] < 5500
 
 
+def test_analyze_counts_the_rows_of_its_transaction(connection):
+    connection.execute("CREATE TABLE t AS SELECT generate_series(1, 10000) AS a")
+    with connection.transaction():
+        connection.execute("INSERT INTO t SELECT a FROM t, generate_series(1, 4)")
+        connection.execute("SET LOCAL default_statistics_target = 10; ANALYZE t")
+        query = "SELECT reltuples FROM pg_class WHERE oid = 't'::regclass"
+        assert connection.execute(query).fetchone() == (50000,)
+
+
 def test_statistics_refresh_automatically(start_cluster):
     cluster = start_cluster(2, {"autovacuum_naptime": "1s"})
     cluster.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) AS a")

@@ -126,14 +126,15 @@ class TableScan {
     });
     if (sampled_block_count == 0) return false;
     const TableSize size = get_transaction_writes().last_table_size;
-    const double row_count = std::max<double>(size.row_count, 1);
+    table_row_count_ = static_cast<double>(size.row_count +
+                                           std::max<int64_t>(count_uncommitted_rows(relation_), 0));
     // PostgreSQL requests one block per sampled row, but no more than the table has. For a table
     // with few blocks, the size of the sample is therefore derived from the statistics target.
     const double sample_row_count =
         std::max<double>(sampled_block_count, kSampleRowsPerTarget * default_statistics_target);
-    sample_fraction_ = std::min(1.0, kSampleSurplus * sample_row_count / row_count);
+    sample_fraction_ =
+        std::min(1.0, kSampleSurplus * sample_row_count / std::max(table_row_count_, 1.0));
     block_fraction_ = static_cast<double>(sampled_block_count) / size.get_block_count();
-    committed_row_count_ = static_cast<double>(size.row_count);
     if (sample_fraction_ < kMinReliableSampleFraction) {
       distinct_counter_.emplace(describe_columns(RelationGetDescr(relation_)));
     }
@@ -143,11 +144,10 @@ class TableScan {
   bool fetch_sample_row(TupleTableSlot* slot, double& live_row_count) {
     const bool has_row = fetch_row(slot);
     if (has_row) limit_wide_values(slot);
-    // The nodes' row count is exact, but omits the rows of this transaction.
     if (sample_fraction_ == 1 && has_row) live_row_count += block_fraction_;
-    if (sample_fraction_ < 1 && !has_row) live_row_count += committed_row_count_ * block_fraction_;
+    if (sample_fraction_ < 1 && !has_row) live_row_count += table_row_count_ * block_fraction_;
     if (distinct_counter_ && !has_row) {
-      distinct_counter_->count_values(relation_, snapshot_, committed_row_count_);
+      distinct_counter_->count_values(relation_, snapshot_, table_row_count_);
     }
     return has_row;
   }
@@ -226,7 +226,7 @@ class TableScan {
   uint32_t row_index_ = 0;
   double sample_fraction_ = 1;
   double block_fraction_ = 1;
-  double committed_row_count_ = 0;
+  double table_row_count_ = 0;
   size_t wide_sample_bytes_ = 0;
 };
 

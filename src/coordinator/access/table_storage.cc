@@ -229,11 +229,8 @@ double count_live_rows(Relation relation) {
   if (const PgStat_TableStatus* pending = relation->pgstat_info) {
     if (pending->counts.truncdropped) row_count = 0;
     row_count += pending->counts.delta_live_tuples;
-    for (const auto* level = pending->trans; level != nullptr; level = level->upper) {
-      row_count += level->tuples_inserted - level->tuples_deleted;
-    }
   }
-  return static_cast<double>(row_count);
+  return static_cast<double>(row_count + count_uncommitted_rows(relation));
 }
 
 // Planning must not cost a round trip, so this uses the statistics of the coordinator.

@@ -7,6 +7,10 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
 
+extern "C" {
+#include "pgstat.h"
+}
+
 namespace mpp {
 
 BlockNumber TableSize::get_block_count() const {
@@ -57,6 +61,14 @@ TableSize measure_table(Relation relation) {
     total.byte_count += size.byte_count;
   }
   return total;
+}
+
+int64_t count_uncommitted_rows(Relation relation) {
+  if (relation->pgstat_info == nullptr) return 0;
+  int64_t row_count = 0;
+  for (const auto* level = relation->pgstat_info->trans; level != nullptr; level = level->upper)
+    row_count += level->tuples_inserted - level->tuples_deleted;
+  return row_count;
 }
 
 }  // namespace mpp

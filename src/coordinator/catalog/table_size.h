@@ -32,6 +32,9 @@ enum class ReplicaSelection : uint8_t {
 std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
                                                     ReplicaSelection selection);
 TableSize measure_table(Relation relation);
+// Returns this transaction's inserted less its deleted rows, which measure_table() omits. The
+// result is an estimate from the cumulative statistics, and 0 without track_counts.
+int64_t count_uncommitted_rows(Relation relation);
 
 // Returns the shards that hold the rows of the table.
 std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescriptor& table);
