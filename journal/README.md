@@ -119,3 +119,4 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Intermittent test failures](intermittent-test-failures.md)
 - [The duration of `make test`](test-duration.md)
 - [The figures of release 0.1.0](release-0.1-figures.md)
+- [The figures of releases 0.2.0 and 0.2.1](release-0.2-figures.md)
