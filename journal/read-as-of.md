@@ -53,3 +53,13 @@ The rule compares the retained bytes with the free ones, so it acts once history
 
 With `global/9882` removed, the coordinator took the list for empty, and its first publication released every snapshot for good. The marker `global/9883` makes
 that an error. A flag in `global/9876` would have changed a format that older releases read.
+
+## The time of a clone
+
+Milliseconds in three alternating runs, with three columns on two mirrored nodes whose data directories were in memory. The machine was shared,
+with a load average of 76 on 32 cores. The synchronization of the directories on a disk is not included.
+
+| Rows | `mpp.clone_table` | `CREATE TABLE AS` |
+|---|---|---|
+| 1,000 | 3, 3, 4 | 7, 3, 4 |
+| 10 million | 6, 5, 10 | 303, 222, 268 |
