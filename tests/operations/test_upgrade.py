@@ -34,7 +34,9 @@ UNLOGGED_TABLES_BESIDE_PUBLICATION = """
 LOOKUP_PERSISTENCE_QUERY = "SELECT relpersistence FROM pg_class WHERE relname = 'lookup'"
 EXTENSION_QUERY = """
     SELECT pg_describe_object(classid, objid, 0),
-           CASE classid WHEN 'pg_proc'::regclass THEN pg_get_functiondef(objid)
+           CASE classid WHEN 'pg_proc'::regclass THEN coalesce(
+                            (SELECT a::text FROM pg_aggregate a WHERE aggfnoid = objid),
+                            pg_get_functiondef(objid))
                         WHEN 'pg_class'::regclass THEN pg_get_viewdef(objid) END,
            pg_get_acl(classid, objid, 0)::text,
            (SELECT initprivs::text FROM pg_init_privs WHERE (classoid, objoid) = (classid, objid))
