@@ -18,6 +18,8 @@ then accepted the old disk in one of three runs.
 
 A node that a coordinator has activated since its start cannot have been rolled back, so a majority of those confirms at once.
 The timeout starts when a majority has accepted, so that nodes which start long after the coordinator still get all of it.
+It restarts when that majority is lost. At first it did not: a majority that answered, died and returned after the timeout
+confirmed an old disk at once, although the informed node was about to start.
 
 ## What remains
 

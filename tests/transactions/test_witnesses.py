@@ -1,6 +1,7 @@
 """In a large cluster, four witnesses store a commit's position, and every disk check meets one."""
 
 import shutil
+import time
 from functools import partial
 
 import psycopg
@@ -94,6 +95,22 @@ def test_restarted_majority_waits_for_the_node_that_detects_a_joint_rollback(sta
     wait_until(lambda: cluster.execute(query) == [(2,)])
     result = run_in_background(cluster.execute, "TABLE notes")
     start_nodes(cluster, [informed_node], "--timeout=3")
+    with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
+        result.result()
+
+
+def test_objection_timeout_restarts_when_the_majority_is_lost(start_cluster):
+    timeout_seconds = 20
+    cluster = start_cluster(3, {"mpp.peer_timeout": f"{timeout_seconds}s"})
+    informed_node = start_uninformed_majority(cluster)
+    query = "SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'waits up to mpp.peer_timeout'"
+    wait_until(lambda: cluster.execute(query) == [(2,)])
+    cluster.data_nodes[2].kill()
+    time.sleep(timeout_seconds + 1)
+    start_nodes(cluster, [cluster.data_nodes[2]], "--timeout=1")
+    wait_until(lambda: cluster.execute(query) == [(2,)])
+    result = run_in_background(cluster.execute, "TABLE notes")
+    start_nodes(cluster, [informed_node], "--timeout=1")
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         result.result()
 

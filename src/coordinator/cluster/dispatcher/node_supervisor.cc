@@ -69,6 +69,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                    nodes_[index].has_timed_out = mesh_.has_timed_out(index);
                    nodes_[index].outdated_disk_id = 0;
                    nodes_[index].deferred_activation.reset();
+                   nodes_[index].has_accepted_on_connection = false;
                    if (!nodes_[index].is_released) set_node_state(index, NodeState::kDown, reason);
                    router_.announce_node_loss(index);
                  },
@@ -215,13 +216,19 @@ void NodeSupervisor::check_confirmation() {
   };
   if (!have_quorums(&Node::has_accepted_disk)) return;
   const auto now = std::chrono::steady_clock::now();
-  if (!objection_deadline_) objection_deadline_ = now + objection_timeout_;
-  if (have_quorums(&Node::has_accepted_without_restart) || now >= *objection_deadline_) {
+  if (!have_quorums(&Node::has_accepted_on_connection)) {
+    objection_deadline_.reset();
+  } else if (!objection_deadline_) {
+    objection_deadline_ = now + objection_timeout_;
+  }
+  if (have_quorums(&Node::has_accepted_without_restart) ||
+      (objection_deadline_ && now >= *objection_deadline_)) {
     return confirm_history();
   }
+  const char* reason = objection_deadline_ ? kObjectionWaitReason : kMajorityWaitReason;
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (nodes_[index].deferred_activation)
-      get_node_status(index).set_state(NodeState::kConnecting, kObjectionWaitReason);
+      get_node_status(index).set_state(NodeState::kConnecting, reason);
   }
 }
 
@@ -261,6 +268,7 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
   node.has_accepted_disk |= !mismatch;
+  node.has_accepted_on_connection = !mismatch;
   node.has_accepted_without_restart |= !mismatch && state.was_activated;
   node.has_answered |= !mismatch || mismatch->is_node_outdated;
   // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.

@@ -71,6 +71,8 @@ class NodeSupervisor {
     bool has_accepted_disk = false;
     // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
     bool has_accepted_without_restart = false;
+    // Whether the node has presented its current disk on the connection that is now open.
+    bool has_accepted_on_connection = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.
@@ -100,7 +102,7 @@ class NodeSupervisor {
   const ClusterHistory history_;
   const std::function<void()> wake_main_thread_;
   const std::chrono::milliseconds objection_timeout_;
-  // Set when a quorum has accepted the disk; see check_confirmation().
+  // Set while a quorum that has accepted the disk is connected; see check_confirmation().
   std::optional<std::chrono::steady_clock::time_point> objection_deadline_;
   // The nodes that are up have answered by then.
   const std::chrono::steady_clock::time_point upgrade_objection_deadline_ =
