@@ -7,6 +7,7 @@ others, are the [known issues](../../docs/known-issues.md).
 - [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)
 - [A failed allocation left a commit half applied](allocation_failure_in_commit.md)
 - [ALTER TABLE could not validate its rewritten rows](alter_type_row_validation.md)
+- [ANALYZE omits some uncommitted changes from its row count (open)](analyze_uncommitted_changes.md)
 - [A restarted standby with an apply delay is not promoted automatically (open)](apply_delay_blocks_promotion.md)
 - [A long array took 400 bytes per element on every node](array_parameter_memory.md)
 - [A correlated min or max ignored its collation](as_of_extremum_collation.md)
@@ -196,6 +197,7 @@ others, are the [known issues](../../docs/known-issues.md).
 - [A function's handler caught the cast of its own result](plpgsql_return_cast_in_handler.md)
 - [Unreached PL/pgSQL statements ran calls and took locks](plpgsql_unreached_statement.md)
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
+- [ADD PRIMARY KEY reports a NULL before a duplicate (open)](primary_key_error_order.md)
 - [A program that waits for all its children never ended](program_watchdog.md)
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
 - [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
@@ -203,10 +205,12 @@ others, are the [known issues](../../docs/known-issues.md).
 - [Two UPDATE statements deadlocked if one pruned partitions at run time](pruned_partitions_deadlock.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
+- [A random filter on one table runs for each joined row (open)](random_filter_above_join.md)
 - [A recheck missed the change of a nested statement](recheck_ignores_nested_change.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
 - [A role could make another role's UNLOGGED table logged](references_privilege_makes_table_logged.md)
+- [REFRESH waits for a reader of the source table (open)](refresh_waits_for_table_reader.md)
 - [A refused coordinator kept the data nodes](refused_coordinator_keeps_nodes.md)
 - [Alternations of letters matched the Kelvin sign](regex_alternation_case_folding.md)
 - [A half-dropped unique index was not enforced](reindex_invalid_unique_index.md)

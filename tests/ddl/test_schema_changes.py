@@ -264,3 +264,9 @@ def test_wider_key_keeps_the_storage_of_partitions(oracle, connection):
     oracle.execute("ALTER TABLE events DROP CONSTRAINT events_pkey")
     oracle.execute("INSERT INTO events VALUES (4, 1, 1)")
     oracle.assert_same_error("ALTER TABLE events ALTER code TYPE bigint, ADD PRIMARY KEY (id, day)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NOT NULL is validated first")
+def test_new_primary_key_reports_a_duplicate_before_a_null(oracle):
+    oracle.execute("CREATE TABLE t AS SELECT * FROM (VALUES (1), (1), (NULL)) AS keys (id)")
+    oracle.assert_same_error("ALTER TABLE t ADD PRIMARY KEY (id)")

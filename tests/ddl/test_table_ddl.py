@@ -270,6 +270,32 @@ def test_analyze_counts_the_rows_of_its_transaction(connection):
         assert connection.execute(query).fetchone() == (50000,)
 
 
+OMITS_UNCOMMITTED_CHANGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the row count omits the uncommitted change"
+)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        "INSERT INTO t TABLE t; SAVEPOINT s; TRUNCATE t;"
+        " INSERT INTO t SELECT generate_series(1, 10000)",
+        pytest.param("DELETE FROM t WHERE a > 10000", marks=OMITS_UNCOMMITTED_CHANGE),
+        pytest.param(
+            "INSERT INTO t TABLE t; ALTER TABLE t ALTER a TYPE text", marks=OMITS_UNCOMMITTED_CHANGE
+        ),
+    ],
+    ids=["truncate_in_savepoint", "delete", "rewrite"],
+)
+def test_analyze_counts_rows_after_uncommitted_changes(connection, changes):
+    connection.execute("CREATE TABLE t AS SELECT generate_series(1, 20000) AS a")
+    with connection.transaction():
+        connection.execute(f"{changes}; SET LOCAL default_statistics_target = 10; ANALYZE t")
+        query = "SELECT reltuples FROM pg_class WHERE oid = 't'::regclass"
+        expected = connection.execute("SELECT count(*) FROM t").fetchone()
+        assert connection.execute(query).fetchone() == expected
+
+
 def test_statistics_refresh_automatically(start_cluster):
     cluster = start_cluster(2, {"autovacuum_naptime": "1s"})
     cluster.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) AS a")

@@ -196,3 +196,17 @@ def test_dump_and_restore(cluster, tmp_path):
             session.execute("SELECT mpp.advance_view('v')")
             assert reads_stored_rows(session)
         cluster.execute("DROP DATABASE restored_view")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=errors.LockNotAvailable, reason="the planner locks each candidate's storage"
+)
+@pytest.mark.parametrize("query", ["SELECT max(ratio) FROM sales", "SELECT id FROM sales LIMIT 1"])
+def test_refresh_does_not_wait_for_a_reader_of_the_source_table(cluster, session, query):
+    with cluster.connect(dbname=session.info.dbname, autocommit=False) as reader:
+        search_path = session.execute("SHOW search_path").fetchone()
+        reader.execute("SELECT set_config('search_path', %s, false)", search_path)
+        reader.execute(query)
+        session.execute("SET lock_timeout = '1s'")
+        session.execute("REFRESH MATERIALIZED VIEW v")
+    check_view(session)

@@ -201,3 +201,26 @@ def test_random_join_condition_is_evaluated_for_each_pair(source):
     query = """SELECT count(*) FROM source JOIN bounds ON bound + random() < id * 0::float + 0.5
       WHERE id <= 2000 GROUP BY id"""
     assert len(set(source.execute(query))) > 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="volatile filters stay above joins")
+def test_random_filter_of_a_joined_table_runs_once_per_table_row(source):
+    source.execute(
+        "CREATE TABLE groups AS SELECT generate_series(0, 99) AS id, 0.5::float AS probability"
+    )
+    # A group keeps all of its rows or none, whatever the random values are.
+    row_counts = source.execute(
+        """SELECT DISTINCT count(*) FROM source JOIN groups ON groups.id = source.id % 100
+        WHERE probability > random() GROUP BY groups.id"""
+    )
+    assert row_counts.fetchall() == [(ROW_COUNT // 100,)]
+
+
+def test_materialized_random_filter_runs_once_per_table_row(source):
+    source.execute("CREATE TABLE groups AS SELECT generate_series(0, 99) AS id")
+    row_counts = source.execute(
+        """WITH sample AS MATERIALIZED (SELECT id FROM groups WHERE id * 0 + 0.5 > random())
+        SELECT DISTINCT count(*) FROM source JOIN sample ON sample.id = source.id % 100
+        GROUP BY sample.id"""
+    )
+    assert row_counts.fetchall() == [(ROW_COUNT // 100,)]

@@ -66,8 +66,11 @@ TableSize measure_table(Relation relation) {
 int64_t count_uncommitted_rows(Relation relation) {
   if (relation->pgstat_info == nullptr) return 0;
   int64_t row_count = 0;
-  for (const auto* level = relation->pgstat_info->trans; level != nullptr; level = level->upper)
+  for (const auto* level = relation->pgstat_info->trans; level != nullptr; level = level->upper) {
     row_count += level->tuples_inserted - level->tuples_deleted;
+    // TRUNCATE has removed the rows of the enclosing transaction levels.
+    if (level->truncdropped) break;
+  }
   return row_count;
 }
 
