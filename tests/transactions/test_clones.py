@@ -64,13 +64,20 @@ def test_tables_are_independent(session, options):
     assert read_rows(session, "twin") == [(1, 1), *((key, size + 1) for key, size in expected)]
 
 
+def wait_for_link_count(cluster, link_count):
+    wait_until(
+        lambda: {path.stat().st_nlink for path in list_files(cluster)} == {link_count},
+        ignored_errors=(FileNotFoundError,),
+    )
+
+
 def test_all_replicas_share_files_until_both_tables_are_dropped(cluster, session):
     session.execute("VACUUM items")
     expected = read_rows(session, "items")
     session.execute(CLONE)
-    wait_until(lambda: {path.stat().st_nlink for path in list_files(cluster)} == {2})
+    wait_for_link_count(cluster, 2)
     session.execute("DROP TABLE items")
-    wait_until(lambda: {path.stat().st_nlink for path in list_files(cluster)} == {1})
+    wait_for_link_count(cluster, 1)
     for node in cluster.data_nodes:
         node.kill()
     cluster.start()
