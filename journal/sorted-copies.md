@@ -85,3 +85,10 @@ run with copies equalled those on the tables. No report was replayed on DuckDB, 
 | The new copies, `29d431e4` | 447; 489; 479 | 50 to 64 |
 
 By the medians the new copies give 1.13 times the tables' rate, and lose one of the three pairs. The target of 7x DuckDB needs 1.37, and is missed.
+
+## The copy by facility was removed from the benchmark
+
+The 113% to 115% above did not hold. After `VACUUM`, the copies of 160 million shipments took 148% of the tables' bytes, and this
+one 104% by itself; at 6.5 billion they took 136% before it. Without it they take under 50%. With it, on 4 cores, the main job ran
+181,000, 174,000 and 125,000 reports an hour on base tables, 186,000, 167,000 and 191,000 with copies, and 782,000, 708,000 and 710,000 with
+copies and views. With a fifth of the reports on base tables it ran 445,000, 407,000 and 426,000.
