@@ -325,3 +325,41 @@ statements on the contended accounts, while the writers made up for the outage.
 **The review of the new code and the changed tests** found one bug. After an empty period was rejected, the session's next
 `ON CONFLICT DO NOTHING` on that key failed, because a flag outlived the error. It is fixed. No test had become less strict,
 but `make test` no longer runs the address sanitizer on fewer than 4 cores.
+
+## The check of derived tables, snapshots and file loads
+
+At 847fbf87, on six shared cores of one machine, with three or four data nodes, mirrors and a standby. **No run had a violation.**
+
+`test_derived_history.py` ran with seeds 7301 (150 s) and 7302 (60 s): 16,366 commits and 70 unknown outcomes. No transaction
+stayed prepared for more than 2.4 s. A second recorder, which is not in the repository, covered what that one lacks. Its eight sessions load
+batches with a known count and sum, and write each batch's number to a heap table in the same transaction. Its sources are a plain and a
+partitioned table, each with a copy, a view, and a join view with a partitioned dimension. The writers pause and roll back, so that readers
+can skip the changes of unwritten sources.
+
+| Promise | Check | Count |
+|---|---|---|
+| A load is atomic, durable and visible to later queries | Each batch is whole, agrees with the heap table, and is present if acknowledged and absent if rolled back | 1,646 loads: 666 Parquet globs, 283 Parquet with `ON_NODES`, 336 with `REJECT_TABLE`, 361 compressed JSON lines; 290 rollbacks |
+| A view equals its definition, including the transaction's own writes | The same rule, read through the view; 40% of the loads read their own batch | 4,815 reads |
+| A copy or join view changes no result | One snapshot, with and without `mpp.enable_view_rewrite`, when no partition statement was in progress | 1,872 comparisons |
+| Both hold after `ATTACH`, `DETACH`, `DROP` and `TRUNCATE` of a partition | The reads above | 358 transactions on the fact table and 227 on the dimension, about a fifth rolled back |
+| Rejected rows commit with their load | The reject table's final row count | 3 runs |
+| An export has each row of one snapshot once | DuckDB reads the Parquet or JSON lines files, half of them from `ON_NODES` | 463 exports |
+| A named snapshot survives faults and resizes | `mpp.read_as_of`, and the current rows minus `mpp.get_changes`, equal what its transaction read | 395 snapshots, 373 reads, 371 change scans |
+| A clone has its snapshot's rows | The same totals, at once and later | 328 clones, 386 later reads |
+
+Its five runs of one to three minutes had 50 faults: 8 kills of a data node, 4 of two, 13 pauses, 3 destroyed disks, 7 manual promotions,
+5 kills of a node with the coordinator, 3 of the standby, 2 of the cluster, and 5 resizes. Every error was a connection failure, 08006, 40001 or 57P01.
+The last three runs recorded the failing statement: faults failed 78 loads, 62 exports and 7 partition statements.
+They also set `mpp.force_view_rewrite`, because the first two hardly read their copies, which cost more than these small tables.
+The last two kept their files in memory.
+
+**Two runs ended early, without a final read.** The fault injector restarted a killed coordinator after more than the short delay of 3 s,
+and did not expect the automatic promotion. The old coordinator stopped itself, as promised. In one of them, `mppctl start` did not skip it
+with a warning, but failed with `"SELECT is_upgrade_pending FROM mpp.balance" failed ... server closed the connection unexpectedly`.
+That race is open, and has no test.
+
+Parquet loads with 99% invalid rows and `REJECT_TABLE` stored every rejected row once. The session's peak resident memory was 98 MB for
+300,000 rows of 100 bytes, 118 MB for 1.5 million, and 259 MB for 100,000 rows of 10 kB.
+
+Not checked: power loss and network partitions with these features, `DETACH PARTITION CONCURRENTLY`, the files that a failed export leaves,
+and reads by timestamp. Automatic snapshots were created every 2 s, but not read.
