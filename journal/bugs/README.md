@@ -205,7 +205,7 @@ others, are the [known issues](../../docs/known-issues.md).
 - [Two UPDATE statements deadlocked if one pruned partitions at run time](pruned_partitions_deadlock.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
-- [A random filter on one table runs for each joined row (open)](random_filter_above_join.md)
+- [A random filter on one table runs for each joined row (open for subqueries)](random_filter_above_join.md)
 - [A recheck missed the change of a nested statement](recheck_ignores_nested_change.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)

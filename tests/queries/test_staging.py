@@ -203,17 +203,36 @@ def test_random_join_condition_is_evaluated_for_each_pair(source):
     assert len(set(source.execute(query))) > 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="volatile filters stay above joins")
-def test_random_filter_of_a_joined_table_runs_once_per_table_row(source):
+def assert_groups_are_complete(source, from_clause):
     source.execute(
-        "CREATE TABLE groups AS SELECT generate_series(0, 99) AS id, 0.5::float AS probability"
+        "CREATE TABLE groups AS SELECT generate_series(0, 99) AS key, 0.5::float AS probability"
     )
     # A group keeps all of its rows or none, whatever the random values are.
-    row_counts = source.execute(
-        """SELECT DISTINCT count(*) FROM source JOIN groups ON groups.id = source.id % 100
-        WHERE probability > random() GROUP BY groups.id"""
-    )
+    row_counts = source.execute(f"SELECT DISTINCT count(*) FROM {from_clause} GROUP BY key")
     assert row_counts.fetchall() == [(ROW_COUNT // 100,)]
+
+
+@pytest.mark.parametrize(
+    "from_clause",
+    [
+        "source JOIN groups ON key = id % 100 WHERE probability > random()",
+        "source JOIN groups ON key = id % 100 AND probability > random()",
+        "source, groups WHERE id >= 0 AND (key = id % 100 AND probability > random())",
+    ],
+)
+def test_random_filter_of_a_joined_table_runs_once_per_table_row(source, from_clause):
+    assert_groups_are_complete(source, from_clause)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a subquery's join precedes the filter"
+)
+def test_random_filter_of_a_subquery_with_a_join_runs_once_per_table_row(source):
+    assert_groups_are_complete(
+        source,
+        """(SELECT key, probability FROM source JOIN groups ON key = id % 100) joined
+        WHERE probability > random()""",
+    )
 
 
 def test_materialized_random_filter_runs_once_per_table_row(source):

@@ -84,12 +84,24 @@ def test_volatile_filter_precedes_the_select_list_of_a_view(oracle, source):
         oracle.assert_same_result(statement)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes join before the filter")
 def test_volatile_filter_precedes_the_select_list_of_a_joined_view(oracle):
     create_schema(oracle, "grouped")
     oracle.assert_same_result(
         "SELECT price FROM prices p JOIN lines USING (store_id) WHERE get_volatile(p.store_id) = 2"
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes compute the column first")
+@pytest.mark.parametrize(
+    "from_clause",
+    [
+        "(SELECT * FROM prices) p WHERE get_volatile(store_id) = 2",
+        "prices WHERE get_volatile(store_id) = 2 AND store_id IN (SELECT store_id FROM lines)",
+    ],
+)
+def test_volatile_filter_precedes_the_select_list_of_a_view_in_a_subplan(oracle, from_clause):
+    create_schema(oracle, "grouped")
+    oracle.assert_same_result(f"SELECT price FROM {from_clause}")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repetition folds all parameters")

@@ -5,6 +5,7 @@
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
 #include "coordinator/query/binder/repeatable_order.h"
+#include "coordinator/query/binder/volatile_filters.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -132,6 +133,9 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
   const auto* from = as<FromExpr>(item);
   if (list_length(from->fromlist) > kMaxNestingDepth) {
     throw UnsupportedQuery(fmt::format("more than {} FROM items", kMaxNestingDepth));
+  }
+  if (is_analyzing() && has_volatile_input_filter(scope.query, item)) {
+    throw UnsupportedQuery("a volatile filter on an input of a join");
   }
   foreach_ptr(Node, child, from->fromlist) attach_function(item, child, JOIN_INNER, scope);
   PlanNode node = make_single_row();

@@ -4,6 +4,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/volatile_filters.h"
 #include "coordinator/query/planning/scan_reduction.h"
 
 extern "C" {
@@ -175,6 +176,10 @@ bool ignores_duplicates(Query* upper) {
 
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   if (is_degenerate_grouping(*query) || (query->hasRecursive && can_stop_early(*query))) {
+    return false;
+  }
+  // The upper part would evaluate such a filter for each joined row.
+  if (call_cpp([&] { return has_volatile_input_filter(query, as_node(query->jointree)); })) {
     return false;
   }
   // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
