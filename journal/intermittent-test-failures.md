@@ -40,3 +40,9 @@ address sanitizer. The last two rows are from plain runs.
 | A paused evaluator never timed out | `ptrace` advanced its processor time | The stalls |
 | A refused coordinator could not use up transaction ids | The first transaction wrote WAL when it read the catalog, so its commit needed the nodes | The test |
 | A port was in use | An interrupted run had left a server on 127.0.0.4, and only 127.0.0.1 was checked | The harness |
+
+## Open
+
+With a load average of about 80 on 32 cores and the address sanitizer, the setup of `test_node_on_a_slow_link` timed out once. The
+node behind the test's relay was judged to have a slow network before any fault, was evicted, and was still avoided after 60 s.
+The test is unchanged.

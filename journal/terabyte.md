@@ -9,3 +9,57 @@ questions open.
    work, and do builds and maintenance work at that node count? This needs the brief's 64 machines.
 2. What rate and p99 do 6.5 billion shipments reach on 64 machines of 2 cores, also while machines fail? With mirrors and
    copies they take about 1 TB of disk, which one machine does not have.
+
+[Performance](../docs/performance.md#1-tb-on-64-machines) has the results. Each cluster was used once, so the levels did not alternate.
+
+## 64 one-core machines
+
+Copies gained 16%, against 13% on one machine. The guess that they would gain much more across a real network was wrong.
+With views, the nodes were 15% to 57% idle in a sample of ten, while the host took up to 41% of single nodes' time. Every report
+needs a replica of every shard, so the slowest pair of machines probably sets the rate: equal runs gave 532,000 and 345,000.
+
+Each report alone from 100 sessions, with the writes, for 4 s. The figure is the inverse of the rate:
+
+| Report | ms | Report | ms |
+|---|---|---|---|
+| `customer_statement` | 1.9 | `facility_trend` | 4.8 |
+| `carrier_scorecard` | 2.5 | `trial_balance` | 9.8 |
+| `lane_margin` | 2.7 | `active_customers` | 12.0 |
+| `monthly_revenue` | 2.9 | `full_star` | 12.5 |
+| `brand_history` | 4.1 | `top_customers` | 20.6 |
+| `claims_by_carrier` | 4.3 | `claim_exposure` | 69.0 |
+
+The [cost model](../docs/sizing.md#cost-of-a-report) takes its constants from this table alone, but was written after the run at 1 TB.
+
+**Copies grow when they are sorted.** Two copies took 52 GB after their build, and 68 GB after `VACUUM`. Runs on one machine had
+suggested 112% of the tables' bytes; here it was 137%. At 1 TB, the copies took 136% before the larger one was sorted.
+
+## 1 TB
+
+Executor time per report and node, from `mpp.query_history` during the first run with views:
+
+| Report | ms | Share of the mix's 14 ms |
+|---|---|---|
+| `top_customers` | 51 | 35% |
+| `claim_exposure` | 159 | 33% |
+| `active_customers` | 35 | 15% |
+| `full_star` | 11 | 6% |
+| `customer_statement`, on the table | 7 | 6% |
+| The seven others | 1 to 3 | 5% |
+
+Two cores allow 8 ms per report at the target, so the executor alone limits the rate to 500,000 an hour. The measured 292,000 is 25 ms
+per node. The rest is the kernel, the tunnel, stolen time, writes and maintenance. The coordinator lost 37% of its time to the host.
+
+What the run showed besides:
+
+- **`ANALYZE` of a new view read all its rows on the coordinator.** The nodes' row count omits the transaction's own rows, so the
+  sample fraction was 1. That was about 8 of the 8.8 minutes of `margin_quarters`. It now adds the transaction's count. The fix was not timed at this size.
+- **`VACUUM` returns before the followers have adopted the merges.** For six more minutes a backlog remained, and on one sampled node the
+  adoption and transfer threads took 43% of the processor beside saturating reports, where an eighth is intended. Their top function is the search for row ids,
+  `IntegerStream::find_lower_bound`. The first two runs with views fell into that time. Not fixed.
+- **Slow machines were evicted during the load.** 47 replicas moved between the load and the views' build, away from nodes that the coordinator
+  judged slow. Whether the hosts or the load itself had slowed them was not determined.
+- **Admission by cost needs minutes to settle with 1,000 sessions.** A warmup of 30 s was too short.
+- `facility_trend` and `claims_by_carrier` take 1 to 2 ms, yet waited as long as `full_star`, so their estimated cost is probably too high.
+
+Not run: the copies alone with `shipments_by_facility`, which did not fit the disks, and 256 machines.
