@@ -41,8 +41,9 @@ address sanitizer. The last two rows are from plain runs.
 | A refused coordinator could not use up transaction ids | The first transaction wrote WAL when it read the catalog, so its commit needed the nodes | The test |
 | A port was in use | An interrupted run had left a server on 127.0.0.4, and only 127.0.0.1 was checked | The harness |
 
-## Open
+## A slow relay
 
-With a load average of about 80 on 32 cores and the address sanitizer, the setup of `test_node_on_a_slow_link` timed out once. The
-node behind the test's relay was judged to have a slow network before any fault, was evicted, and was still avoided after 60 s.
-The test is unchanged.
+With the address sanitizer on an overloaded machine, the setup of a test in `test_replica_reads.py` timed out in two of two runs. The
+node behind the test's relay was judged to have a slow network before any fault, apparently during the load of the schema, and its
+probes of 256 kB then stayed too slow for 60 s. The relay is a Python thread that also slept for 0 s after each chunk. The schema is now
+loaded before the relay is inserted, and a relay without a delay does not sleep. The faults, limits and assertions are unchanged.

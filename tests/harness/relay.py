@@ -72,7 +72,9 @@ class Relay:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 is_open.wait()
-                time.sleep(self.chunk_delay)
+                # Even a sleep of 0 s waits for the scheduler, which is slow on a busy machine.
+                if self.chunk_delay:
+                    time.sleep(self.chunk_delay)
                 destination.sendall(data)
         is_open.wait()
         with suppress(OSError):

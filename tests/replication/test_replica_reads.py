@@ -43,9 +43,10 @@ JOIN_QUERY = """
 
 def start_relayed_cluster(start_cluster, settings):
     cluster = start_cluster(4, settings, has_mirrors=True)
+    # On a busy machine, a load through the relay would make data0 count as slow before any fault.
+    cluster.execute(SCHEMA)
     relays = relay_first_node(cluster)
     wait_for_balance(cluster)
-    cluster.execute(SCHEMA)
     assert find_nodes(explain(cluster.connect(), JOIN_QUERY), "Repartition")
     yield cluster, relays
     for relay in relays.values():
