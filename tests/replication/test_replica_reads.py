@@ -48,6 +48,8 @@ def start_relayed_cluster(start_cluster, settings):
     relays = relay_first_node(cluster)
     wait_for_balance(cluster)
     assert find_nodes(explain(cluster.connect(), JOIN_QUERY), "Repartition")
+    # A repartition needs the connections between the data nodes, which some tests then cut.
+    cluster.execute("SELECT count(DISTINCT next_id) FROM links WHERE id <= 1000")
     yield cluster, relays
     for relay in relays.values():
         relay.close()
