@@ -62,4 +62,17 @@ What the run showed besides:
 - **Admission by cost needs minutes to settle with 1,000 sessions.** A warmup of 30 s was too short.
 - `facility_trend` and `claims_by_carrier` take 1 to 2 ms, yet waited as long as `full_star`, so their estimated cost is probably too high.
 
-Not run: the copies alone with `shipments_by_facility`, which did not fit the disks, and 256 machines.
+## The run with faults
+
+The p99 began to rise at minute 15, three minutes before the coordinator's loss, and the rate collapsed after it. Twelve minutes after the promotion:
+
+- All twelve derived tables were valid, but their bases were 0.6 to 12 minutes old. The ages suggest that the one builder advanced them in turn, at about a
+  minute each.
+- Reports from small views took 9 to 22 ms per node instead of 1, and `full_star` had fallen back to the tables, at 95 ms instead of 11.
+- The largest sampled backlog was 31.7 million rows. A bulk correction of the busiest carrier's month would have about that size; this was not confirmed.
+
+The probable loop: a large backlog makes every report scan it, the saturated nodes slow the advances, and those take over 2 s and so queue
+behind one builder. Nothing was changed or tested against it. Candidates are holding back reports while a backlog is large, one change
+scan for all views of a table, and several builders.
+
+Not run: the copies alone and a share of reports without views at 1 TB, and 256 machines.
