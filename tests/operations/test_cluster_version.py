@@ -11,7 +11,7 @@ from harness.accounts import create_accounts, make_balance_query
 from harness.commands import get_mppctl_error
 from harness.hosts import Hosts
 
-VERSION = 6
+VERSION = 7
 VERSION_QUERY = "SELECT mpp.get_cluster_version()"
 
 
@@ -35,6 +35,7 @@ def test_version_rises_after_the_last_server_is_replaced(tmp_path, last_name):
     with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
         hosts.start()
         create_accounts(hosts)
+        wait_for_rows(hosts, VERSION_QUERY, [(VERSION,)])
         for node in sorted(hosts.nodes, key=lambda node: node.name == last_name):
             assert hosts.execute(VERSION_QUERY) == [(VERSION,)]
             hosts.run("stop", node)
@@ -70,6 +71,7 @@ def test_servers_without_the_active_version_are_refused(start_cluster, tmp_path)
 
 def test_node_that_lacks_only_the_active_version_is_refused(start_cluster):
     cluster = start_cluster(1)
+    wait_for_rows(cluster, VERSION_QUERY, [(VERSION,)])
     cluster.stop(cluster.coordinator)
     set_version_range(cluster.coordinator, VERSION, VERSION + 1)
     cluster.start(cluster.coordinator)
