@@ -22,16 +22,19 @@ dependencies:
   - fast_float=8.1.0
   - fmt=12.2.0
   - gtest=1.18.0
+  - icu=78
   - libabseil=20260526.0
   - libarrow=25
   - libboost-headers=1.91.0
   - libhwy=1.4.0
   - libparquet=25
+  - libthrift=0.22
   - nlohmann_json=3.12.0
   - openssl=3
   - re2=2025.11.05
   - tomlplusplus=3.3.0
   - xxhash=0.8.3
+  - zstd=1.5
   # Tests and benchmarks
   - python=3.11
   - psycopg=3.3.3
