@@ -40,6 +40,7 @@
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/query/analysis/user_code_check.h"
 #include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/changes/time_travel.h"
@@ -171,7 +172,7 @@ void set_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelO
 }
 
 bool check_permissions(List* range_table, List* permissions, bool should_report_error) {
-  return check_derived_writes(permissions, should_report_error) &&
+  return check_internal_writes(permissions, should_report_error) &&
          (previous_hooks.check_permissions == nullptr ||
           previous_hooks.check_permissions(range_table, permissions, should_report_error));
 }
@@ -305,11 +306,13 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   call_if_set(previous_hooks.observe_object, access, class_oid, object_oid, column_number,
               argument);
   if (access == OAT_FUNCTION_EXECUTE) {
+    check_user_code(object_oid);
     request_function_confirmation(object_oid);
     note_function_initialization(object_oid);
     note_random_seed(object_oid);
   }
   if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
+  check_internal_access(access, object_oid);
   note_object_access(access, class_oid, object_oid, column_number);
   if (class_oid != RelationRelationId || column_number != 0) return;
   if (access == OAT_POST_CREATE) update_local_label(object_oid);

@@ -187,6 +187,8 @@ def test_code_of_a_statement_runs_only_as_its_role(sales, connect):
     finance = connect(user="finance", password=PASSWORD)
     finance.execute("SELECT kind, count(*) FROM sales WHERE check_role() GROUP BY 1")
     finance.execute("SELECT sum(store_id + cardinality('{1}'::checked[])) FROM sales")
+    assert list_advice(sales) == {}
+    finance.execute(BY_KIND)
     [ddl] = list_advice(sales).values()
     assert "checked" not in ddl
     assert sales.execute("SELECT current_user").fetchall() == [("postgres",)]

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 from test_upgrade import (
-    RELEASES,
+    RELEASES_WITHOUT_CLUSTER_VERSION,
     get_previous_bin_directory,
     run_previous_mppctl,
     start_previous_release,
@@ -20,7 +20,7 @@ __all__ = ["upgraded"]
 pytestmark = pytest.mark.previous_release
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_CLUSTER_VERSION)
 def test_earlier_release_refuses_an_upgraded_cluster_and_its_backup(upgraded, tmp_path, release):
     def get_previous_error(*arguments):
         directory = get_previous_bin_directory(release)

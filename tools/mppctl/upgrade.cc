@@ -55,34 +55,29 @@ constexpr char kUpdateStatement[] = R"(
 
 // In earlier releases, a crash or a restore reset the sequences of an unlogged distributed table,
 // but kept its rows. Only values that the sequence has yet to return count, so it never moves back.
-// Fails while such a table cannot be read.
+// Fails while such a table cannot be read. Names no user's object, whose code would run as the
+// superuser.
 constexpr char kSequenceRepairStatement[] = R"(
   DO $$
   DECLARE
     owned record;
     is_pending boolean;
-    is_used boolean;
-    next_value bigint;
   BEGIN
-    IF to_regclass('mpp.balance') IS NULL THEN RETURN; END IF;
     FOR owned IN
-      SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname,
-             CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS final_value,
-             CASE WHEN seqincrement > 0 THEN 'max' ELSE 'min' END AS aggregate
+      SELECT seqrelid, attrelid, attnum, last_value,
+             CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS final_value
       FROM pg_sequence
       JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = classid
       JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-      JOIN pg_class ON pg_class.oid = attrelid JOIN pg_am ON pg_am.oid = relam
-      WHERE amname = 'mpp' AND relpersistence = 'u' AND attgenerated = ''
-        AND atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)
+      JOIN pg_class ON pg_class.oid = attrelid JOIN pg_am ON pg_am.oid = relam,
+      pg_get_sequence_data(CASE WHEN amname = 'mpp' AND relpersistence = 'u' THEN seqrelid END)
+      WHERE attgenerated = '' AND atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)
+        AND NOT is_called
     LOOP
-      EXECUTE format('SELECT is_called, last_value FROM %s', owned.sequence_name) INTO is_used, next_value;
-      CONTINUE WHEN is_used;
       SELECT is_upgrade_pending INTO STRICT is_pending FROM mpp.balance;
       EXIT WHEN is_pending;
-      EXECUTE format('SELECT setval($1, (SELECT %s(%I) FROM ONLY %s WHERE %2$I BETWEEN SYMMETRIC $2 AND $3))',
-                     owned.aggregate, owned.attname, owned.table_name)
-        USING owned.sequence_name, next_value, owned.final_value;
+      PERFORM setval(owned.seqrelid,
+                     mpp.find_last_value(owned.attrelid, owned.attnum, owned.last_value, owned.final_value));
     END LOOP;
   END $$)";
 
@@ -336,7 +331,9 @@ void install_extension(const Server& server, const ClusterConfig& config,
     execute_until_deadline(probe, "SELECT FROM pg_database", context.deadline);
     // A pending upgrade from format version 1 needs all databases, and checks that itself.
     visit_databases(config, server.get_node(), true, [&](Connection& connection) {
-      update_extension(connection, context.deadline);
+      // The upgrade to that release has repaired the sequences.
+      update_extension(connection, context.deadline,
+                       version == "0.3.0" ? "SELECT" : kSequenceRepairStatement);
     });
   } else {
     for (const char* database : {"template1", "postgres"}) {

@@ -113,13 +113,11 @@ bool is_size_function(Oid function_oid) {
 // Returns InvalidOid if the extension has no version of the function.
 Oid find_replacement(Oid function_oid) {
   if (!is_size_function(function_oid)) return InvalidOid;
-  // Without the extension, anyone could own a schema of this name.
-  if (!is_extension_installed()) return InvalidOid;
   const Oid argument_type = REGCLASSOID;
   return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid,
                          CStringGetDatum(get_func_name(function_oid)),
                          PointerGetDatum(buildoidvector(&argument_type, 1)),
-                         ObjectIdGetDatum(get_namespace_oid("mpp", true)));
+                         ObjectIdGetDatum(find_extension_schema()));
 }
 
 bool replace_size_functions(Node* node, void* context) {
@@ -163,8 +161,8 @@ bool qualify_size_functions(Node* node, void* context) {
 }  // namespace
 
 bool can_store_size_functions() {
-  return object_aclcheck(NamespaceRelationId, get_namespace_oid("mpp", false), GetUserId(),
-                         ACL_USAGE) == ACLCHECK_OK;
+  return object_aclcheck(NamespaceRelationId, find_extension_schema(), GetUserId(), ACL_USAGE) ==
+         ACLCHECK_OK;
 }
 
 void redirect_size_functions(Node* node) { replace_size_functions(node, nullptr); }

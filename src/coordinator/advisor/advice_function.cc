@@ -2,11 +2,11 @@
 
 #include "coordinator/advisor/view_selection.h"
 #include "coordinator/cluster/session/view_rows.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "catalog/pg_type_d.h"
 #include "utils/array.h"
-#include "utils/guc.h"
 }
 
 namespace mpp {
@@ -27,15 +27,13 @@ Field make_statement_id_array(std::span<const StatementGroup> workload, const Vi
 void write_advice(std::optional<int64_t> max_bytes, RowWriter write_row) {
   if (max_bytes && *max_bytes < 0)
     throw_error(sqlstate::kInvalidParameterValue, "max_bytes is negative: {}", *max_bytes);
-  const std::vector<StatementGroup> workload = collect_workload();
-  // After an exception, the abort of the transaction or subtransaction restores the search path.
-  const int settings_level = call_postgres([] {
-    const int level = NewGUCNestLevel();
-    RestrictSearchPath();
-    return level;
-  });
-  const std::vector<ViewAdvice> all_advice = select_views(workload, max_bytes);
-  call_postgres([&] { AtEOXact_GUC(false, settings_level); });
+  std::vector<StatementGroup> workload;
+  std::vector<ViewAdvice> all_advice;
+  {
+    const RestrictedRoleScope scope(GetUserId(), UserCode::kRefused);
+    workload = collect_workload();
+    all_advice = select_views(workload, max_bytes);
+  }
   std::set<std::string> names;
   for (const ViewAdvice& advice : all_advice) {
     const std::string& name = *names.insert(advice.view.choose_name(names)).first;

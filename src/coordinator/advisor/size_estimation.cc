@@ -4,8 +4,11 @@
 
 #include <cmath>
 
+#include "coordinator/advisor/recoverable_step.h"
+#include "coordinator/catalog/table_size.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "catalog/pg_inherits.h"
@@ -22,9 +25,12 @@ constexpr double kMaxQueriedRowCount = 2'000'000;
 constexpr double kCountBytes = 1.5;
 constexpr double kAggregateBytes = 4;
 
-std::string format_member_list(Oid table_oid) {
-  return fmt::format("(SELECT {0}::regclass UNION SELECT relid FROM pg_partition_tree({0}))",
-                     table_oid);
+std::vector<Oid> list_member_oids(Oid table_oid) {
+  std::vector<Oid> member_oids;
+  const List* members =
+      call_postgres([&] { return find_all_inheritors(table_oid, AccessShareLock, nullptr); });
+  foreach_oid(member_oid, members) member_oids.push_back(member_oid);
+  return member_oids;
 }
 
 // `select` reads `statistics`, which has the column's rows of pg_stats for all partitions.
@@ -33,8 +39,8 @@ std::string format_statistics_query(const ProposedColumn& column, std::string_vi
       "WITH statistics AS (SELECT s.*, reltuples FROM pg_class c"
       " JOIN pg_namespace n ON n.oid = relnamespace,"
       " LATERAL (SELECT * FROM pg_stats WHERE (schemaname, tablename, attname) ="
-      " (nspname, relname, {}::name) OFFSET 0) s WHERE c.oid IN {}) {}",
-      quote_text(column.name), format_member_list(column.table_oid), select);
+      " (nspname, relname, {}::name) OFFSET 0) s WHERE c.oid = ANY ('{{{}}}'::oid[])) {}",
+      quote_text(column.name), absl::StrJoin(list_member_oids(column.table_oid), ","), select);
 }
 
 }  // namespace
@@ -68,18 +74,18 @@ double SizeEstimator::query_number(const std::string& sql, double fallback) {
 double SizeEstimator::estimate_table_row_count(Oid table_oid) {
   const auto [entry, is_new] = row_counts_.try_emplace(table_oid, 1);
   if (!is_new) return entry->second;
-  foreach_oid(member_oid, call_postgres([&] {
-                return find_all_inheritors(table_oid, AccessShareLock, nullptr);
-              })) {
+  for (const Oid member_oid : list_member_oids(table_oid))
     entry->second += estimate_table_rows(OpenRelation(member_oid).get());
-  }
   return entry->second;
 }
 
 double SizeEstimator::measure_table_bytes(Oid table_oid) {
-  return query_number(fmt::format("SELECT sum(mpp.pg_table_size(member)) FROM {} members (member)",
-                                  format_member_list(table_oid)),
-                      0);
+  uint64_t byte_count = 0;
+  for (const Oid member_oid : list_member_oids(table_oid)) {
+    const OpenRelation member(member_oid);
+    if (is_distributed_table(member.get())) byte_count += measure_table(member.get()).byte_count;
+  }
+  return static_cast<double>(byte_count);
 }
 
 // A column without statistics counts as unique.
@@ -128,7 +134,12 @@ ValueDistribution SizeEstimator::estimate_distribution(const ViewProposal& view,
   const std::string sql = fmt::format(
       "SELECT count(*) FROM (SELECT DISTINCT {} FROM {} AS {}) combinations",
       absl::StrJoin(expressions, ", "), format_table_name(table_oid), quote_name(alias));
-  return ValueDistribution(query_number(sql, row_count));
+  double combination_count = row_count;
+  try_step([&] {
+    const RestrictedRoleScope scope(OpenRelation(table_oid)->rd_rel->relowner, UserCode::kRefused);
+    combination_count = query_number(sql, row_count);
+  });
+  return ValueDistribution(combination_count);
 }
 
 ViewSize SizeEstimator::estimate_view_size(const ViewProposal& view) {

@@ -12,13 +12,13 @@ struct ViewSize {
   double byte_count = 0;
 };
 
-// Estimates from pg_stats, and from queries on small tables, with the current user's privileges.
+// Estimates from pg_stats, with the current user's privileges, and from queries on small tables.
 // Results are cached. Methods throw Error or PostgresError.
 // Precondition: the search path is restricted to pg_catalog.
 class SizeEstimator {
  public:
   double estimate_table_row_count(Oid table_oid);
-  double measure_table_bytes(Oid table_oid);
+  static double measure_table_bytes(Oid table_oid);
   ViewSize estimate_view_size(const ViewProposal& view);
 
  private:

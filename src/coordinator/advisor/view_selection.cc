@@ -64,7 +64,8 @@ class ViewSelector {
     }
     double free_bytes = max_bytes.value_or(0);
     for (const Oid table_oid : table_oids_) {
-      if (!max_bytes) free_bytes += kDefaultByteFraction * sizes_.measure_table_bytes(table_oid);
+      if (!max_bytes)
+        free_bytes += kDefaultByteFraction * SizeEstimator::measure_table_bytes(table_oid);
     }
     std::vector<Candidate*> chosen;
     do {

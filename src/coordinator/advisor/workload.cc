@@ -13,6 +13,7 @@
 #include "planner/filter_pushdown.h"
 #include "planner/plan_tree.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "access/transam.h"
@@ -24,7 +25,6 @@ extern "C" {
 #include "rewrite/rewriteHandler.h"
 #include "tcop/tcopprot.h"
 #include "utils/acl.h"
-#include "utils/guc.h"
 #include "utils/lsyscache.h"
 }
 
@@ -34,29 +34,16 @@ namespace {
 constexpr size_t kMaxGroupCount = 100;
 constexpr size_t kMaxSampleCount = 4;
 
-// Analysis can run code of the statement's author, such as the constraint of a domain in an array
-// constant. It therefore has the author's privileges, and cannot write.
+// Analysis would run code of the statement's author, such as the constraint of a domain in an array
+// constant. Such a statement fails, and is omitted.
 bool try_as_author(const RecordedStatement& statement, absl::FunctionRef<void()> function) {
   return try_step([&] {
-    Oid user_oid = InvalidOid;
-    int security_flags = 0;
-    GetUserIdAndSecContext(&user_oid, &security_flags);
-    const int settings_level = call_postgres([&] {
-      SetUserIdAndSecContext(statement.entry.current_role_oid,
-                             security_flags | SECURITY_RESTRICTED_OPERATION);
-      // The end of the subtransaction restores this.
-      XactReadOnly = true;
-      const int level = NewGUCNestLevel();
-      for (const auto& [name, value] : {std::pair{"search_path", statement.search_path.c_str()},
-                                        {"client_min_messages", "error"}}) {
-        set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-      }
-      return level;
-    });
-    // After an exception, the rollback restores the user and the settings.
+    const RestrictedRoleScope scope(statement.entry.current_role_oid, UserCode::kRefused);
+    set_scoped_setting("search_path", statement.search_path.c_str());
+    set_scoped_setting("client_min_messages", "error");
+    // The end of the subtransaction restores this.
+    XactReadOnly = true;
     function();
-    call_postgres([&] { AtEOXact_GUC(false, settings_level); });
-    SetUserIdAndSecContext(user_oid, security_flags);
   });
 }
 

@@ -3,9 +3,13 @@
 #include "coordinator/catalog/table_descriptor.h"
 
 extern "C" {
+#include "access/htup_details.h"
 #include "access/xact.h"
+#include "catalog/pg_am.h"
 #include "commands/defrem.h"
 #include "commands/extension.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -23,6 +27,20 @@ void ensure_extension_exists() {
   statement->extname = pstrdup("pg_mpp");
   CreateExtension(make_parsestate(nullptr), statement);
   CommandCounterIncrement();
+}
+
+// Only a superuser can create an access method.
+Oid find_extension_schema() {
+  HeapTuple tuple = SearchSysCache1(AMNAME, CStringGetDatum(kAccessMethodName));
+  if (tuple == nullptr) return InvalidOid;
+  const Oid handler_oid = static_cast<Form_pg_am>(GETSTRUCT(tuple))->amhandler;
+  ReleaseSysCache(tuple);
+  return get_func_namespace(handler_oid);
+}
+
+Oid find_internal_table(const char* name) {
+  const Oid schema_oid = find_extension_schema();
+  return schema_oid == InvalidOid ? InvalidOid : get_relname_relid(name, schema_oid);
 }
 
 }  // namespace mpp

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "coordinator/catalog/extension.h"
 #include "coordinator/query/analysis/function_properties.h"
 
 extern "C" {
@@ -50,10 +51,6 @@ bool has_prefix(std::string_view name, std::span<const std::string_view> prefixe
   return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
 }
 
-bool is_extension_schema(Oid schema_oid) {
-  return std::string_view(get_namespace_name(schema_oid)) == "mpp";
-}
-
 // Returns whether the type is a user's, or its values are looked up by name, as those of regclass.
 bool is_catalog_type(Oid type_oid) {
   const Oid element_oid = get_element_type(type_oid);
@@ -67,7 +64,7 @@ bool may_read_catalog(Oid function_oid, void* context) {
   const bool is_builtin = function_oid < FirstNormalObjectId;
   const std::string_view name = get_func_name(function_oid);
   if (is_builtin ? has_prefix(name, kStatusFunctionPrefixes)
-                 : is_extension_schema(get_func_namespace(function_oid))) {
+                 : get_func_namespace(function_oid) == find_extension_schema()) {
     sources.has_status_function = true;
     return false;
   }
@@ -181,7 +178,7 @@ bool find_catalog_use(Node* node, void* context) {
       const Oid relation_oid = castNode(RangeTblEntry, node)->relid;
       static_cast<Sources*>(context)->has_shared_catalog |= IsSharedRelation(relation_oid);
       return relation_oid >= FirstNormalObjectId &&
-             !is_extension_schema(get_rel_namespace(relation_oid));
+             get_rel_namespace(relation_oid) != find_extension_schema();
     }
     case T_SQLValueFunction:
       return castNode(SQLValueFunction, node)->op == SVFOP_CURRENT_SCHEMA;

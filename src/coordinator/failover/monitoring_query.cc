@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "coordinator/catalog/extension.h"
 #include "coordinator/query/analysis/function_properties.h"
 
 extern "C" {
@@ -17,7 +18,7 @@ namespace mpp {
 namespace {
 
 bool is_extension_function(Oid function_oid) {
-  return std::string_view(get_namespace_name(get_func_namespace(function_oid))) == "mpp";
+  return get_func_namespace(function_oid) == find_extension_schema();
 }
 
 }  // namespace

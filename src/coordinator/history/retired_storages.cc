@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/serialization.h"
+#include "coordinator/catalog/extension.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/history/automatic_snapshots.h"
 #include "postgres/datum_conversion.h"
@@ -32,8 +33,7 @@ constexpr AttrNumber kDefinitionColumn = 4;
 
 // Returns InvalidOid before ALTER EXTENSION ... UPDATE, and during DROP EXTENSION.
 Oid find_catalog() {
-  return call_postgres(
-      [] { return get_relname_relid("retired_storages", get_namespace_oid("mpp", true)); });
+  return call_postgres([] { return find_internal_table("retired_storages"); });
 }
 
 bool is_readable_in(const RetiredStorage& storage, const DistributedSnapshot& snapshot) {

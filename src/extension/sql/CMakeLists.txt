@@ -18,10 +18,11 @@ macro(add_update_script from to)
 endmacro()
 add_update_script(0.1.0 0.2.0)
 add_update_script(0.2.0 0.2.1 99_privileges.sql)
-# The files numbered 40 to 89 create only objects that 0.2.1 lacks.
-file(GLOB new_fragments CONFIGURE_DEPENDS [4-8][0-9]_*.sql)
-add_update_script(0.2.1 ${PROJECT_VERSION} ${new_fragments} update_from_0.3.0.sql 99_privileges.sql)
-add_update_script(0.3.0 ${PROJECT_VERSION} 99_privileges.sql)
+# The files numbered 40 to 89 create only objects that 0.2.1 lacks, and those from 90 on follow 0.3.0.
+file(GLOB fragments_of_0_3_0 CONFIGURE_DEPENDS [4-8][0-9]_*.sql)
+file(GLOB new_fragments CONFIGURE_DEPENDS 9[0-9]_*.sql)
+add_update_script(0.2.1 ${PROJECT_VERSION} ${fragments_of_0_3_0} update_from_0.3.0.sql ${new_fragments})
+add_update_script(0.3.0 ${PROJECT_VERSION} ${new_fragments})
 add_custom_target(extension_script ALL DEPENDS ${script} ${update_scripts})
 
 install(TARGETS pg_mpp mpp_formats DESTINATION ${PG_PKGLIBDIR})

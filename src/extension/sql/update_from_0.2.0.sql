@@ -25,7 +25,7 @@ BEGIN
     LOOP
         EXECUTE format('ALTER SEQUENCE %s SET LOGGED', sequence_name);
         -- The next value then writes a WAL record.
-        EXECUTE format('SELECT setval(tableoid, last_value, is_called) FROM %s', sequence_name);
+        PERFORM setval(sequence_name, last_value, is_called) FROM pg_get_sequence_data(sequence_name);
     END LOOP;
 END $$;
 

@@ -9,11 +9,12 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "access/htup_details.h"
 #include "access/reloptions.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_partitioned_table.h"
 #include "parser/parse_relation.h"
 #include "utils/lsyscache.h"
-#include "utils/partcache.h"
 #include "utils/syscache.h"
 }
 
@@ -35,9 +36,12 @@ void append_missing_columns(Columns& target, std::span<const ColumnNumber> colum
 // Returns the columns that select a row's partition or shard, or nullopt if no columns do.
 std::optional<Columns> find_routing_columns(Relation member) {
   if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
-    const PartitionKeyData* key = call_postgres([&] { return RelationGetPartitionKey(member); });
-    if (key->partexprs != NIL) return std::nullopt;
-    return Columns(key->partattrs, key->partattrs + key->partnatts);
+    // RelationGetPartitionKey() would evaluate the key's expressions.
+    const auto* key = static_cast<Form_pg_partitioned_table>(GETSTRUCT(call_postgres(
+        [&] { return SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(member->rd_id)); })));
+    Columns columns(key->partattrs.values, key->partattrs.values + key->partnatts);
+    if (absl::c_linear_search(columns, InvalidAttrNumber)) return std::nullopt;
+    return columns;
   }
   const std::shared_ptr<const TableDescriptor> table = describe_table(member);
   if (table->placement == Placement::kRoundRobin) return std::nullopt;

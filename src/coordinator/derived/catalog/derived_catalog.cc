@@ -9,6 +9,7 @@
 
 extern "C" {
 #include "catalog/namespace.h"
+#include "postgres/restricted_role_scope.h"
 #include "storage/lmgr.h"
 #include "utils/timestamp.h"
 }
@@ -33,6 +34,7 @@ void release_base(DerivedTable& table) {
 }
 
 DerivedTable store_empty_table(DerivedTable table, const StorageDefinition& storage) {
+  table.has_trusted_rows = can_build_trusted_rows();
   table.storage_oid = create_storage_table(table.object_oid, storage);
   for (DerivedSource& source : table.sources) source = inspect_source(source.table_oid).source;
   write_state_row(table);
@@ -100,6 +102,7 @@ std::optional<DerivedTable> lock_derived_table(Oid object_oid) {
 
 DerivedTable reset_derived_table(Oid object_oid) {
   DerivedTable table = lock_existing_table(object_oid);
+  const RestrictedRoleScope scope(table.owner_oid, UserCode::kRefused);
   StorageDefinition storage;
   if (table.kind == DerivedKind::kCopy) {
     check_copy_source(table.sources.front().table_oid);

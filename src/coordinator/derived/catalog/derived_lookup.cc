@@ -14,6 +14,7 @@
 
 extern "C" {
 #include "access/xlog.h"
+#include "postgres/restricted_role_scope.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
@@ -125,6 +126,7 @@ std::optional<std::string> find_ownership_reason(const DerivedTable& table) {
 std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Snapshot reader) {
   // The state row has no history, so the base of the past stored rows is unknown.
   if (is_reading_past()) return UnusableReason{"mpp.read_as_of is set"};
+  const RestrictedRoleScope scope(table.owner_oid, UserCode::kRefused);
   std::vector<DerivedSource> sources;
   for (const DerivedSource& recorded : table.sources) {
     const bool exists = call_postgres([&] {
@@ -146,6 +148,7 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
     const bool is_populated = RelationIsPopulated(OpenRelation(table.object_oid, NoLock).get());
     return UnusableReason{is_populated ? "not built" : "not populated", is_populated};
   }
+  if (!table.has_trusted_rows) return UnusableReason{"built before the upgrade from 0.3.0", true};
   const OpenRelation storage(table.storage_oid, NoLock);
   if (!is_storage_visible(describe_table(storage.get())->schema.storage_id, reader))
     return UnusableReason{"rewritten after the snapshot"};

@@ -68,6 +68,9 @@ struct DerivedTable {
   // A TimestampTz.
   int64_t base_time = 0;
   std::string last_error;
+  // False after a build under cluster version 6. Release 0.3.0 can store wrong rows, and no row
+  // shows whether it has, so they answer no query.
+  bool has_trusted_rows = false;
 };
 
 }  // namespace mpp

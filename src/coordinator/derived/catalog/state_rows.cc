@@ -1,6 +1,8 @@
 #include "coordinator/derived/catalog/state_rows.h"
 
 #include "common/serialization.h"
+#include "coordinator/catalog/extension.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "postgres/postgres_objects.h"
 
@@ -9,11 +11,9 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "catalog/indexing.h"
-#include "catalog/namespace.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/inval.h"
-#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 #include "varatt.h"
 }
@@ -34,6 +34,7 @@ struct StoredState {
   bool is_valid = false;
   int64_t base_time = 0;
   std::string last_error;
+  bool has_trusted_rows = false;
 };
 
 std::shared_ptr<const DerivedDependencies> cached_dependencies;
@@ -79,8 +80,7 @@ std::vector<StoredState> read_states(Oid object_oid, Snapshot reader) {
 }  // namespace
 
 Oid find_state_table() {
-  return call_postgres(
-      [] { return get_relname_relid("derived_table_states", get_namespace_oid("mpp", true)); });
+  return call_postgres([] { return find_internal_table("derived_table_states"); });
 }
 
 std::shared_ptr<const DerivedDependencies> get_derived_dependencies() {
@@ -118,13 +118,14 @@ std::optional<DerivedTable> read_state_row(Oid object_oid, Snapshot reader) {
                       .copy = std::move(state.copy),
                       .is_valid = state.is_valid,
                       .base_time = state.base_time,
-                      .last_error = std::move(state.last_error)};
+                      .last_error = std::move(state.last_error),
+                      .has_trusted_rows = state.has_trusted_rows};
 }
 
 void write_state_row(const DerivedTable& table) {
-  const std::string bytes =
-      serialize(StoredState{table.object_oid, table.storage_oid, table.kind, table.sources,
-                            table.copy, table.is_valid, table.base_time, table.last_error});
+  const std::string bytes = serialize(
+      StoredState{table.object_oid, table.storage_oid, table.kind, table.sources, table.copy,
+                  table.is_valid, table.base_time, table.last_error, table.has_trusted_rows});
   const OpenRelation catalog(find_state_table(), RowExclusiveLock);
   std::optional<ItemPointerData> old_row;
   scan_rows(catalog.get(), table.object_oid, nullptr,
@@ -154,6 +155,11 @@ void delete_state_row(Oid object_oid) {
     CacheInvalidateRelcache(catalog.get());
     CommandCounterIncrement();
   });
+}
+
+bool can_build_trusted_rows() {
+  constexpr uint32_t kTrustedRowsClusterVersion = 7;
+  return get_cluster_version() >= kTrustedRowsClusterVersion;
 }
 
 SnapshotKey make_base_key(Oid object_oid) {

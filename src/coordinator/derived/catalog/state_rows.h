@@ -37,6 +37,9 @@ std::optional<DerivedTable> read_state_row(Oid object_oid, Snapshot reader);
 void write_state_row(const DerivedTable& table);
 void delete_state_row(Oid object_oid);
 
+// Returns whether no server of release 0.3.0 can take part in a build, or read its state row.
+bool can_build_trusted_rows();
+
 SnapshotKey make_base_key(Oid object_oid);
 
 }  // namespace mpp

@@ -6,6 +6,7 @@
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
+#include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/heap.h"
@@ -69,6 +70,24 @@ void enable_row_security(Oid table_oid) {
   CommandCounterIncrement();
 }
 
+// C-style code. ANALYZE runs as the table's owner, a superuser, and calls functions of a column's
+// type that any role may have defined, such as the subtype_diff of a range.
+void disable_statistics_of_user_types(Oid table_oid, TupleDesc descriptor) {
+  Relation catalog = table_open(AttributeRelationId, RowExclusiveLock);
+  for (int index = 0; index < descriptor->natts; ++index) {
+    const Oid type_oid = TupleDescAttr(descriptor, index)->atttypid;
+    if (type_oid < FirstNormalObjectId || type_is_enum(type_oid)) continue;
+    const int target_column = Anum_pg_attribute_attstattarget;
+    const Datum target = Int16GetDatum(0);
+    const bool is_null = false;
+    HeapTuple tuple = heap_modify_tuple_by_cols(
+        SearchSysCacheCopyAttNum(table_oid, static_cast<int16>(index + 1)), catalog->rd_att, 1,
+        &target_column, &target, &is_null);
+    CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
+  }
+  table_close(catalog, RowExclusiveLock);
+}
+
 }  // namespace
 
 bool is_storage_table(Oid relation_oid) {
@@ -79,11 +98,12 @@ bool is_storage_table(Oid relation_oid) {
 Oid create_storage_table(Oid object_oid, const StorageDefinition& definition) {
   const std::string name = fmt::format("storage_{}", object_oid);
   const Oid storage_oid = call_postgres([&] {
+    TupleDesc descriptor = make_tuple_descriptor(definition.columns);
     const Oid table_oid = heap_create_with_catalog(
         name.c_str(), get_namespace_oid(kStorageSchemaName, false), InvalidOid, InvalidOid,
         InvalidOid, InvalidOid, BOOTSTRAP_SUPERUSERID, get_table_am_oid(kAccessMethodName, false),
-        make_tuple_descriptor(definition.columns), NIL, RELKIND_RELATION, RELPERSISTENCE_PERMANENT,
-        false, false, ONCOMMIT_NOOP, 0, /*use_user_acl=*/false, /*allow_system_table_mods=*/false,
+        descriptor, NIL, RELKIND_RELATION, RELPERSISTENCE_PERMANENT, false, false, ONCOMMIT_NOOP, 0,
+        /*use_user_acl=*/false, /*allow_system_table_mods=*/false,
         /*is_internal=*/true, InvalidOid, nullptr);
     const ObjectAddress storage{RelationRelationId, table_oid, 0};
     const ObjectAddress object{RelationRelationId, object_oid, 0};
@@ -92,6 +112,7 @@ Oid create_storage_table(Oid object_oid, const StorageDefinition& definition) {
     CommandCounterIncrement();
     deleteDependencyRecordsForClass(RelationRelationId, table_oid, ExtensionRelationId,
                                     DEPENDENCY_EXTENSION);
+    disable_statistics_of_user_types(table_oid, descriptor);
     enable_row_security(table_oid);
     return table_oid;
   });

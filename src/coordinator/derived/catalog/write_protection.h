@@ -1,13 +1,23 @@
 #pragma once
 
+// Keeps every role but a superuser from writing a storage table or an internal table of the schema
+// mpp, whatever pg_write_all_data or a grant allows. C-style code.
+
 #include "postgres/server.h"
+
+extern "C" {
+#include "catalog/objectaccess.h"
+}
 
 struct List;
 
 namespace mpp {
 
-// Refuses a write of a storage table or a state row by any role but a superuser, although
-// pg_write_all_data has the privilege. `permissions` is a list of RTEPermissionInfo. C-style code.
-bool check_derived_writes(const List* permissions, bool should_report_error);
+// `permissions` is a list of RTEPermissionInfo.
+bool check_internal_writes(const List* permissions, bool should_report_error);
+
+// Refuses the writes for which the executor checks no permission: TRUNCATE, and the changes of a
+// subscription. The arguments are those of object_access_hook.
+void check_internal_access(ObjectAccessType access, Oid object_oid);
 
 }  // namespace mpp

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "postgres/postgres_objects.h"
+#include "postgres/restricted_role_scope.h"
 #include "transaction/snapshot.h"
 
 namespace mpp {
 
-// While this object exists, the session runs as `owner_oid` in a security-restricted operation with
-// fixed settings, and the latest snapshot is active at every isolation level. The constructor
-// throws Error or PostgresError.
+// While this object exists, the session is in a RestrictedRoleScope of `owner_oid` that refuses
+// user code, has fixed settings, and the latest snapshot is active at every isolation level. The
+// constructor throws Error or PostgresError.
 class MaintenanceScope {
  public:
   explicit MaintenanceScope(Oid owner_oid);
@@ -20,9 +21,7 @@ class MaintenanceScope {
 
  private:
   const int exception_count_ = std::uncaught_exceptions();
-  Oid previous_user_oid_ = InvalidOid;
-  int previous_security_flags_ = 0;
-  int settings_level_ = 0;
+  const RestrictedRoleScope role_scope_;
   DistributedSnapshot base_;
 };
 

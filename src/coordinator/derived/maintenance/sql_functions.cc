@@ -11,6 +11,7 @@
 extern "C" {
 #include "catalog/objectaddress.h"
 #include "catalog/pg_authid_d.h"
+#include "postgres/restricted_role_scope.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
@@ -72,6 +73,7 @@ Datum return_measurement(FunctionCallInfo fcinfo, uint64_t (*measure)(const Deri
     const auto table = find_derived_table(PG_GETARG_OID(0), GetActiveSnapshot());
     if (!table || !may_inspect(*table) || find_unusable_reason(*table, GetActiveSnapshot()))
       PG_RETURN_NULL();
+    const RestrictedRoleScope scope(table->owner_oid, UserCode::kRefused);
     return UInt64GetDatum(measure(*table));
   });
 }

@@ -61,8 +61,9 @@ void maintain_derived_tables(const List* source_oids, absl::FunctionRef<void(Oid
     } catch (const Error& error) {
       const ErrorInfo& info = error.get_info();
       if (info.sqlstate == sqlstate::kQueryCanceled) throw;
+      // The message can contain values of a source that the client's role may not read.
       call_postgres([&] {
-        ereport(LOG,
+        ereport(LOG_SERVER_ONLY,
                 errmsg("\"%s\" needs a build: %s", get_rel_name(object_oid), info.message.c_str()));
       });
     }

@@ -10,6 +10,7 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "postgres/restricted_role_scope.h"
 #include "storage/lmgr.h"
 #include "utils/guc.h"
 }
@@ -95,7 +96,12 @@ bool try_advance_in_worker(Oid object_oid) {
 bool run_maintenance_task(const char* action, Oid object_oid, absl::FunctionRef<void()> task) {
   const Clock::time_point start_time = Clock::now();
   const std::string activity_text = fmt::format("{} derived table {}", action, object_oid);
-  const std::optional<ErrorInfo> error = try_transaction(activity_text, task);
+  const std::optional<ErrorInfo> error = try_transaction(activity_text, [&] {
+    const std::optional<DerivedTable> table = read_state_row(object_oid, nullptr);
+    if (!table) return;
+    const RestrictedRoleScope scope(table->owner_oid, UserCode::kRefused);
+    task();
+  });
   if (!error) return true;
   update_derived_activity(object_oid, [&](DerivedActivity& activity) {
     Clock::duration delay = kMinRetryDelay;

@@ -33,8 +33,9 @@ bool try_advance_in_worker(Oid object_oid);
 // Runs a transaction. Returns the derived tables in ascending order, or nullopt after an error.
 std::optional<std::vector<Oid>> try_list_derived_oids();
 
-// Runs `task` in a transaction, and returns whether it has committed. A failure sets
-// DerivedActivity::retry_time, and is stored as last_error unless its cause is transient.
+// Runs `task` in a transaction as the owner of the object, unless that has been dropped. Returns
+// whether the transaction has committed. A failure sets DerivedActivity::retry_time, and is stored
+// as last_error unless its cause is transient.
 bool run_maintenance_task(const char* action, Oid object_oid, absl::FunctionRef<void()> task);
 
 }  // namespace mpp

@@ -8,6 +8,7 @@
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/maintenance/change_counts.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "coordinator/derived/worker/worker_process.h"
@@ -107,7 +108,9 @@ class TableSchedule {
     const bool may_start = settings.is_enabled && Clock::now() >= activity.retry_time &&
                            activity.builder_task == BuilderTask::kNone;
     if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
-      if (may_start && reason->needs_rebuild) request_builder(BuilderTask::kBuild);
+      // Until all servers are upgraded, a build would leave the table unusable.
+      if (may_start && reason->needs_rebuild && can_build_trusted_rows())
+        request_builder(BuilderTask::kBuild);
       return false;
     }
     const int64_t change_count = read_change_statistics(*table);

@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/approximate_aggregates.h"
 
+#include "coordinator/catalog/extension.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 
@@ -15,7 +16,7 @@ bool is_approximate_aggregate(Oid function_oid) {
   return !is_builtin_object(function_oid) && call_postgres([&] {
     const std::string_view name = get_func_name(function_oid);
     return (name == "approx_count_distinct" || name == "approx_percentile") &&
-           get_func_namespace(function_oid) == get_namespace_oid("mpp", true);
+           get_func_namespace(function_oid) == find_extension_schema();
   });
 }
 

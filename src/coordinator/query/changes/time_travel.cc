@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "coordinator/catalog/extension.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
@@ -126,7 +127,7 @@ bool is_user_table(Oid relation_oid) {
          absl::c_linear_search(std::array{RELKIND_RELATION, RELKIND_PARTITIONED_TABLE,
                                           RELKIND_MATVIEW, RELKIND_FOREIGN_TABLE},
                                get_rel_relkind(relation_oid)) &&
-         get_rel_namespace(relation_oid) != get_namespace_oid("mpp", true) &&
+         get_rel_namespace(relation_oid) != find_extension_schema() &&
          !is_storage_table(relation_oid);
 }
 
