@@ -9,6 +9,9 @@ namespace mpp {
 // Holds a data node's segment files.
 inline constexpr char kSegmentDirectory[] = "mpp_segments";
 
+// Exists once mppctl has created the extension. Since release 0.2.0, it holds its version.
+inline constexpr char kExtensionMarkerName[] = "mpp_extension_created";
+
 // Exists on a coordinator whose standby has been promoted.
 inline constexpr char kSupersededFileName[] = "mpp_superseded";
 

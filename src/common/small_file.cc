@@ -40,7 +40,13 @@ std::optional<std::string> read_small_file(const fs::path& path) {
   if (!file && errno == ENOENT) return std::nullopt;
   check_file_operation(file.good(), "open", path);
   const std::string bytes(std::istreambuf_iterator<char>(file), {});
-  auto stored = deserialize<StoredContent>(bytes, sqlstate::kDataCorrupted);
+  StoredContent stored;
+  try {
+    stored = deserialize<StoredContent>(bytes, sqlstate::kDataCorrupted);
+  } catch (const Error& error) {
+    throw_error(sqlstate::kDataCorrupted, "file \"{}\" is damaged: {}", path.string(),
+                error.what());
+  }
   if (stored.checksum != XXH3_64bits(stored.content.data(), stored.content.size())) {
     throw_error(sqlstate::kDataCorrupted, "file \"{}\" has a wrong checksum", path.string());
   }

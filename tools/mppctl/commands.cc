@@ -7,11 +7,21 @@
 
 #include "mppctl/activity.h"
 #include "mppctl/handover.h"
+#include "mppctl/missing_files.h"
 #include "mppctl/shards.h"
 #include "mppctl/standby.h"
 #include "mppctl/upgrade.h"
 
 namespace mppctl {
+namespace {
+
+// Returns the end of each line of the file pgpass.
+std::string format_login(const ClusterConfig& config) {
+  return fmt::format(":*:postgres:{}\n",
+                     absl::StrReplaceAll(config.password, {{"\\", "\\\\"}, {":", "\\:"}}));
+}
+
+}  // namespace
 
 ClusterConfig read_stored_config(const fs::path& directory) {
   if (!fs::exists(directory / kConfigFileName)) {
@@ -31,14 +41,17 @@ ClusterConfig read_stored_config(const Options& options) {
   return config;
 }
 
+bool has_other_password(const ClusterConfig& config, const fs::path& directory) {
+  const std::string entries = read_file(directory / "pgpass").value_or("");
+  return !entries.empty() && !entries.ends_with(format_login(config));
+}
+
 void store_password(const ClusterConfig& config, const fs::path& directory) {
+  if (config.password.empty()) throw_lost_password(directory);
   std::set<int> ports;
   for (const NodeConfig& node : config.nodes) ports.insert(node.port);
   std::string entries;
-  for (const int port : ports) {
-    entries += fmt::format("*:{}:*:postgres:{}\n", port,
-                           absl::StrReplaceAll(config.password, {{"\\", "\\\\"}, {":", "\\:"}}));
-  }
+  for (const int port : ports) entries += fmt::format("*:{}{}", port, format_login(config));
   write_file(directory / "pgpass", entries);
   write_file(directory / "password", config.password + "\n");
 }

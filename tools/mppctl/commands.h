@@ -59,6 +59,8 @@ ClusterConfig read_stored_config(const fs::path& directory);
 ClusterConfig read_stored_config(const Options& options);
 // Writes DIR/password and DIR/pgpass.
 void store_password(const ClusterConfig& config, const fs::path& directory);
+// Returns whether the file pgpass has a password that is not that of `config`.
+bool has_other_password(const ClusterConfig& config, const fs::path& directory);
 // Replaces the nodes by those of --config, if it is given. A machine's stored description lacks the
 // nodes that were added, and a standby that was moved, since its servers started.
 ClusterConfig update_node_list(ClusterConfig stored, const Options& options);

@@ -1,6 +1,7 @@
 #include "mppctl/data_directory.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -15,6 +16,8 @@
 
 namespace mppctl {
 namespace {
+
+std::string format_include_line() { return fmt::format("include '{}'", kSettingsFileName); }
 
 void run_initdb(const fs::path& directory, const LaunchContext& context,
                 const std::string& password) {
@@ -33,7 +36,7 @@ void run_initdb(const fs::path& directory, const LaunchContext& context,
     const fs::path path = directory / file_name;
     write_file(path, fmt::format("{}{}\n", read_file(path).value(), line), 0600, context.account);
   };
-  append_line("postgresql.conf", fmt::format("include '{}'", kSettingsFileName));
+  append_line("postgresql.conf", format_include_line());
   append_line("pg_hba.conf", kClientRules);
   append_line("pg_hba.conf", "host replication postgres samehost scram-sha-256");
 }
@@ -73,6 +76,11 @@ void set_owner(const fs::path& path, std::optional<Account> account) {
 void configure_server(const ClusterConfig& config, const Server& server,
                       const LaunchContext& context) {
   const fs::path& directory = server.get_data_directory();
+  // A plain server would accept commits that no data node knows.
+  if (const fs::path path = directory / "postgresql.conf";
+      !absl::StrContains(read_file(path).value_or(""), format_include_line())) {
+    throw_error("file \"{}\" lacks its last line, {}", path.string(), format_include_line());
+  }
   Settings settings = compute_settings(config, server.get_node(), context.runtime);
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
   if (settings.contains("primary_conninfo")) {

@@ -3,14 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "common/backup_and_standby.h"
 #include "mppctl/server.h"
 
 namespace mppctl {
 
 // Holds the settings of mppctl; postgresql.conf includes it.
 inline constexpr char kSettingsFileName[] = "mpp.conf";
-// Exists once the extension has been created.
-inline constexpr char kExtensionMarkerName[] = "mpp_extension_created";
+using mpp::kExtensionMarkerName;
 inline constexpr char kRestoreExtension[] = ".restore";
 // Marks a data directory or a file that is being written.
 inline constexpr char kStagingExtension[] = ".tmp";

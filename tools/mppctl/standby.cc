@@ -10,6 +10,7 @@
 #include <random>
 
 #include "common/backup_and_standby.h"
+#include "common/redundant_file.h"
 #include "common/serialization.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
@@ -538,7 +539,7 @@ void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>&
 }
 
 void clear_standby_requirement(const fs::path& data_directory) {
-  fs::remove(data_directory / mpp::kCoordinatorStateFileName);
+  mpp::remove_redundant_file(data_directory / mpp::kCoordinatorStateFileName);
   const fs::path path = data_directory / kAutomaticSettingsFileName;
   struct stat status;
   check_system_call(stat(path.c_str(), &status), "find", path);
@@ -612,7 +613,7 @@ void detach_standby(const Options& options) {
   const Server standby(*partner, directory);
   const auto discard_attachment = [&] {
     fs::remove(standby.get_data_directory() / kAttachedFileName);
-    fs::remove(standby.get_data_directory() / mpp::kCoordinatorStateFileName);
+    mpp::remove_redundant_file(standby.get_data_directory() / mpp::kCoordinatorStateFileName);
     sync_path(standby.get_data_directory());
   };
   const bool is_fenced =

@@ -13,6 +13,7 @@
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/missing_files.h"
 #include "mppctl/node_readiness.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
@@ -108,7 +109,8 @@ void resolve_credential(const ClusterConfig& config, const fs::path& path,
 }
 
 void store_config(const ClusterConfig& config, const fs::path& directory) {
-  store_password(config, directory);
+  // The file may have the only valid password, until the coordinator has accepted another one.
+  if (!has_other_password(config, directory)) store_password(config, directory);
   write_file(directory / "secret", config.secret + "\n");
   write_file(directory / kRootCertificateName, issue_certificates(config.secret, {}).authority,
              0644);
@@ -265,9 +267,12 @@ void start_cluster(const Options& options) {
   if (!stored) {
     for (const Server& server : local_servers) check_memory_share(config, server.get_node());
   }
+  if (!stored && options.config_path.empty()) check_config_is_not_lost(directory);
+  check_credentials_are_not_lost(config, directory, local_servers);
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
   LaunchContext context = make_launch_context(config, directory, options, *lock);
+  if (!stored) check_settings_are_not_lost(config, local_servers, context.runtime);
 
   const std::optional<Server> standby =
       extract_unattached_standby(config, directory, options, servers);
@@ -328,6 +333,7 @@ void start_cluster(const Options& options) {
   }
   if (finish_upgrade(config, directory, options, context))
     context.deadline = Clock::now() + options.get_timeout();
+  store_password(config, directory);
   for (const Server& server : servers) make_referenced_tables_logged(config, server, options);
   // The remaining steps only wait, and must not delay a stop.
   lock.reset();

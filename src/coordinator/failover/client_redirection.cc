@@ -24,8 +24,11 @@ void terminate_sessions(bool (*is_selected)(const LocalPgBackendStatus& session)
     for (int index = 1; index <= pgstat_fetch_stat_numbackends(); ++index) {
       const LocalPgBackendStatus& session = *pgstat_get_local_beentry_by_index(index);
       const PgBackendStatus& status = session.backendStatus;
-      if (status.st_backendType == B_BACKEND && strcmp(status.st_appname, "mppctl") != 0 &&
-          is_selected(session)) {
+      // See is_client_session().
+      const bool has_client =
+          status.st_backendType == B_BACKEND ||
+          (status.st_backendType == B_WAL_SENDER && OidIsValid(status.st_databaseid));
+      if (has_client && strcmp(status.st_appname, "mppctl") != 0 && is_selected(session)) {
         kill(status.st_procpid, SIGTERM);
       }
     }

@@ -26,6 +26,7 @@
 #include "coordinator/failover/replayed_cluster.h"
 #include "coordinator/failover/result_gate.h"
 #include "coordinator/failover/shared_status.h"
+#include "coordinator/failover/standby_file_check.h"
 #include "coordinator/failover/standby_limits.h"
 #include "coordinator/failover/stream_gate.h"
 #include "coordinator/failover/voters.h"
@@ -78,12 +79,19 @@ int convert_to_ticks(int milliseconds) {
 // version 1 has no file, and cannot detach its standby before that has an election record.
 CoordinatorState read_state(bool is_in_recovery) {
   CoordinatorState state{.own_name = get_own_replica_name()};
-  if (const auto stored = read_coordinator_state(".");
-      stored && stored->own_name == state.own_name &&
+  const std::optional<CoordinatorState> stored = read_coordinator_state(".");
+  if (stored && stored->own_name == state.own_name &&
       (!is_in_recovery || stored->role >= CoordinatorRole::kStandby)) {
     state = *stored;
   } else if (is_in_recovery) {
     state.role = CoordinatorRole::kStandby;
+  } else if (stored) {
+    throw_error(
+        sqlstate::kDataCorrupted,
+        R"(file "{}" belongs to server "{}", but this one is "{}"; file "{}" is damaged, or )"
+        R"(file "{}" is missing)",
+        kCoordinatorStateFileName, stored->own_name, state.own_name, kReplicaNameSuffixFileName,
+        STANDBY_SIGNAL_FILE);
   } else if (!configured_standby_names.empty()) {
     state.standby_name = absl::StrReplaceAll(configured_standby_names, {{"\"", ""}});
     state.role = CoordinatorRole::kPrimary;
@@ -273,7 +281,9 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   bool run_tick() {
     CoordinatorFailoverObservation observation = link_.take_observation();
     observation.is_in_recovery = RecoveryInProgress();
-    observation.command = get_submitted_command();
+    // A standby that could not serve must not replace its coordinator, even by force.
+    if (failover_.get_status().state.role == CoordinatorRole::kStandby) file_check_.run_tick();
+    if (!file_check_.has_damage()) observation.command = get_submitted_command();
     observation.is_partner_isolated = probe_lost_majority(observation);
     observation.has_followed_old_disk =
         observation.partner && observation.partner->history_state == HistoryState::kOutdated &&
@@ -296,7 +306,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     confirm_reads_with_nodes(observation.is_in_recovery);
     previous_elections_ = std::exchange(elections_, {});
     // PostgreSQL would exit at the promotion of a blocked standby.
-    const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
+    const bool is_blocked =
+        file_check_.has_damage() || (observation.is_in_recovery && is_replay_blocked());
     const bool may_promote =
         !is_blocked && !(observation.is_in_recovery && is_postmaster_stopping());
     const CoordinatorFailoverDelays delays{convert_to_ticks(detachment_delay_ms),
@@ -400,7 +411,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   // commit. A majority of the voters need not include any node that stores commits.
   void confirm_reads_with_nodes(bool is_in_recovery) {
     const std::vector<ElectionRecord> records = failover_.get_status().state.records;
-    if (!is_in_recovery || records.empty() || !is_commit_position_requested()) {
+    if (!is_in_recovery || records.empty() || file_check_.has_damage() ||
+        !is_commit_position_requested()) {
       read_check_.reset();
     } else if (read_check_) {
       const auto replies = list_replies<DiskCheckReply>(*read_check_->client);
@@ -525,6 +537,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
 
   std::vector<std::optional<VoteReply>> collect_votes(const ElectionRecord& record,
                                                       Candidate candidate) override {
+    if (file_check_.has_damage())
+      return std::vector<std::optional<VoteReply>>(record.voters.size());
     elections_.insert(previous_elections_.extract(record.id));
     std::unique_ptr<CandidateClient>& client = elections_[record.id];
     // After pg_promote(), a standby is no longer in recovery.
@@ -552,6 +566,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   CoordinatorFailover failover_{*this, load_state()};
   ReplicationMonitor monitor_;
   WalDiskMonitor disk_monitor_;
+  StandbyFileCheck file_check_;
   PartnerLink link_;
   // By election id. The requests of an election end once a tick has not counted its votes.
   std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;

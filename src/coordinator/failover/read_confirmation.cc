@@ -9,6 +9,7 @@
 #include "common/fault_point.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -100,7 +101,7 @@ void require_visible_commits_replicated() {
 void publish_commit_position() {
   if (XactLastCommitEnd <= rounds->last_commit_position || RecoveryInProgress()) return;
   if (XactLastCommitEnd <= GetFlushRecPtr(nullptr) ||
-      (AmRegularBackendProcess() && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
+      (is_client_session() && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
     raise_atomic(rounds->last_commit_position, XactLastCommitEnd);
   }
 }
@@ -118,7 +119,7 @@ void track_commit_phase(bool is_commit_starting) {
   if (!is_commit_starting) publish_commit_position();
   if (is_commit_starting) {
     static bool has_handler = false;
-    if (!std::exchange(has_handler, true) && (AmRegularBackendProcess() || IsLogicalWorker())) {
+    if (!std::exchange(has_handler, true) && (is_client_session() || IsLogicalWorker())) {
       pqsignal(SIGTERM, handle_termination_request);
     }
     // COMMIT PREPARED has begun the phase before the callback.

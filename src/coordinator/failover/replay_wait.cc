@@ -7,6 +7,7 @@
 #include "coordinator/failover/monitoring_query.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/unused_snapshot.h"
+#include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -112,9 +113,17 @@ WaitResult catch_up(WaitLimits limits) {
   return result;
 }
 
+// Logical decoding reads the past, and needs no later WAL.
 bool is_standby_transaction() {
-  return is_standby_configured() && AmRegularBackendProcess() && RecoveryInProgress() &&
-         IsNormalProcessingMode() && IsTransactionState();
+  return is_standby_configured() && is_client_session() && RecoveryInProgress() &&
+         IsNormalProcessingMode() && IsTransactionState() && !HistoricSnapshotActive();
+}
+
+// Only a replication slot gives a standby's transaction a snapshot that is not from the recovery.
+bool has_final_snapshot() {
+  return IsolationUsesXactSnapshot() &&
+         (is_first_snapshot_final ||
+          (FirstSnapshotSet && !GetTransactionSnapshot()->takenDuringRecovery));
 }
 
 // It reads only the server's status, and must be able to do so in any state.
@@ -125,7 +134,7 @@ bool is_wait_needed() {
   if (!is_standby_transaction() || is_statement_running() ||
       (ActivePortal != nullptr && ActivePortal->queryDesc != nullptr))
     return false;
-  if (IsolationUsesXactSnapshot() && is_first_snapshot_final) return false;
+  if (has_final_snapshot()) return false;
   if (current_message_time != GetCurrentStatementStartTimestamp()) return true;
   is_first_snapshot_final = FirstSnapshotSet;
   return false;
@@ -278,9 +287,7 @@ void check_error_is_current(std::string_view sqlstate) {
   if (!is_standby_transaction() || is_mppctl_session()) return;
   const TimestampTz message_time = GetCurrentStatementStartTimestamp();
   if (is_path_suspect && lookup_message_time == message_time) throw make_catalog_change_error();
-  if (current_message_time == message_time ||
-      (IsolationUsesXactSnapshot() && is_first_snapshot_final))
-    return;
+  if (current_message_time == message_time || has_final_snapshot()) return;
   // The lookup of a missing schema calls no hook, and one message may have several statements.
   const bool is_name_unknown = sqlstate == "42P01" || sqlstate == "3F000";
   if (!is_name_unknown &&

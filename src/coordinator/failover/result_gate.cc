@@ -13,6 +13,7 @@
 #include "coordinator/failover/monitoring_query.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/replay_wait.h"
+#include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -52,8 +53,8 @@ void request_statement_round(absl::FunctionRef<bool()> needs_confirmation) {
   if (has_statement_round ||
       (!is_standby_required() && get_history_state() == HistoryState::kConfirmed))
     return;
-  if (!(AmRegularBackendProcess() || am_db_walsender) || !IsNormalProcessingMode() ||
-      RecoveryInProgress() || !needs_confirmation())
+  if (!is_client_session() || !IsNormalProcessingMode() || RecoveryInProgress() ||
+      !needs_confirmation())
     return;
   has_statement_round = true;
   pending_round_number = call_cpp(request_confirmation);
@@ -72,7 +73,7 @@ void confirm_pending_round() {
 // parallel mode, which the start of the executor precedes.
 void protect_assigned_gxid() {
   if (TransactionIdIsValid(GetTopTransactionIdIfAny()) && IsTransactionState() &&
-      !IsInParallelMode() && AmRegularBackendProcess()) {
+      !IsInParallelMode() && is_client_session()) {
     call_cpp(make_assigned_gxid_unique);
   }
 }

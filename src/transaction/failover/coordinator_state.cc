@@ -1,8 +1,8 @@
 #include "transaction/failover/coordinator_state.h"
 
 #include "common/backup_and_standby.h"
+#include "common/redundant_file.h"
 #include "common/serialization.h"
-#include "common/small_file.h"
 
 namespace mpp {
 namespace {
@@ -17,7 +17,7 @@ using Version2Format = PositionalFormat<FirstFields<CoordinatorState, 5>,
 std::optional<CoordinatorState> read_coordinator_state(
     const std::filesystem::path& data_directory) {
   const std::optional<std::string> content =
-      read_small_file(data_directory / kCoordinatorStateFileName);
+      read_redundant_file(data_directory / kCoordinatorStateFileName);
   if (!content) return std::nullopt;
   ByteReader reader(*content, sqlstate::kDataCorrupted);
   const auto version = reader.read<uint32_t>();
@@ -33,8 +33,8 @@ std::optional<CoordinatorState> read_coordinator_state(
 
 void write_coordinator_state(const std::filesystem::path& data_directory,
                              const CoordinatorState& state) {
-  write_small_file(data_directory / kCoordinatorStateFileName,
-                   serialize(std::tie(kFormatVersion, state)));
+  write_redundant_file(data_directory / kCoordinatorStateFileName,
+                       serialize(std::tie(kFormatVersion, state)));
 }
 
 }  // namespace mpp

@@ -12,6 +12,7 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
+#include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -78,10 +79,26 @@ void checkpoint_after_promotion() {
       [] { RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT); });
 }
 
+// Reads every file before the first record of this start, so that damage reaches neither the
+// standby nor a data node. Sessions and mppctl report the error as that of each node.
+ClusterLayout load_verified_layout() {
+  try {
+    ClusterLayout layout = load_layout();
+    read_retained_snapshots();
+    return layout;
+  } catch (const Error& error) {
+    for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+      get_node_status(index).set_state(
+          NodeState::kDown, fmt::format("the coordinator cannot use its files: {}", error.what()));
+    }
+    throw;
+  }
+}
+
 void run_dispatcher() {
   checkpoint_after_promotion();
   call_postgres([] { StartTransactionCommand(); });
-  ClusterLayout layout = load_layout();
+  ClusterLayout layout = load_verified_layout();
   ClusterHistory history = begin_epoch();
   if (const Epoch& epoch = history.epochs.back(); is_standby_required())
     store_start_positions(StartKind::kFirstUnreplicated,

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "common/backup_and_standby.h"
 #include "common/restore_marker.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/cluster_file.h"
@@ -70,13 +71,33 @@ uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& qu
   return flush_header(header);
 }
 
+// The content of the cluster file's block 0 begins with these.
+struct ClusterFileHeader {
+  static constexpr size_t kFixedFieldCount = 2;
+  uint32_t format_version = 0;
+  uint32_t node_count = 0;
+};
+
+ClusterFileHeader read_cluster_file_header() {
+  return deserialize<ClusterFileHeader>(read_block(kClusterFileNumber, 0, 2 * sizeof(uint32_t)));
+}
+
+// Call if no layout is stored. Only a new cluster and one of release 0.1.0 have none. Releases
+// 0.2.x wrote the cluster file of the latter, but also their version into the extension's marker.
+void check_layout_is_not_lost() {
+  constexpr uint32_t kFirstClusterFileVersion = 2;
+  if (read_header().format_version == 0) check_file_has_no_payload(kLayoutFileNumber);
+  if (!is_block_created(kClusterFileNumber, 0)) return;
+  if (std::string release; read_cluster_file_header().format_version != kFirstClusterFileVersion ||
+                           std::getline(std::ifstream(kExtensionMarkerName), release))
+    throw_damaged_block(kLayoutFileNumber, 0, "missing or empty");
+}
+
 ClusterLayout make_first_layout() {
   const std::vector<ClusterNode>& nodes = get_configured_nodes();
-  // Only format version 1 wrote the cluster file without a layout.
-  if (std::filesystem::exists(get_logged_file_path(kClusterFileNumber))) {
-    // Its rows were hashed for the node count in that file. A resize adds any further nodes.
-    const auto [format_version, node_count] = deserialize<std::pair<uint32_t, uint32_t>>(
-        read_block(kClusterFileNumber, 0, 2 * sizeof(uint32_t)));
+  if (is_block_created(kClusterFileNumber, 0)) {
+    // The rows of format version 1 were hashed for this count. A resize adds any further nodes.
+    const uint32_t node_count = read_cluster_file_header().node_count;
     if (node_count == 0 || node_count > nodes.size()) {
       throw_error(sqlstate::kInvalidParameterValue,
                   "the cluster to upgrade has {} data nodes, but mpp.data_nodes has {} entries",
@@ -89,11 +110,13 @@ ClusterLayout make_first_layout() {
   }
   std::vector<AllocationNode> allocation_nodes;
   for (const ClusterNode& node : nodes) allocation_nodes.push_back({node.zone});
-  return make_initial_layout(allocation_nodes, get_copy_count());
+  ClusterLayout layout = make_initial_layout(allocation_nodes, get_copy_count());
+  layout.cluster_version = get_supported_versions().max;
+  return layout;
 }
 
 void create_layout() {
-  if (read_header().format_version == 0) check_file_has_no_payload(kLayoutFileNumber);
+  check_layout_is_not_lost();
   flush_header({kLayoutFormatVersion});
   write_layout(make_first_layout());
 }
@@ -108,6 +131,9 @@ ClusterLayout read_layout() {
 ClusterLayout load_layout() {
   if (read_header().payload.first_block == 0) create_layout();
   ClusterLayout layout = read_layout();
+  // begin_epoch() would take a damaged cluster file for a new one, and replicate that. The number
+  // is first stored after an epoch.
+  if (layout.first_vote_number != 0) read_replayed_history();
   const ClusterVersionRange versions = get_supported_versions();
   check_stored_version("the coordinator's data directory", layout.cluster_version, versions);
   // No server of a release without version `versions.min` can connect to this one.
@@ -136,12 +162,9 @@ ClusterLayout load_layout() {
 }
 
 std::optional<ClusterLayout> read_replayed_layout() {
-  // Reading the header would create a missing block.
-  const std::string path = get_logged_file_path(kLayoutFileNumber);
-  if (!std::filesystem::exists(path) || std::filesystem::file_size(path) <= BLCKSZ ||
-      read_header().payload.first_block == 0)
-    return std::nullopt;
-  return read_layout();
+  if (read_header().payload.first_block > 0) return read_layout();
+  check_layout_is_not_lost();
+  return std::nullopt;
 }
 
 size_t get_target_copy_count() {

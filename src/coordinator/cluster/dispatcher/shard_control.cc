@@ -196,11 +196,10 @@ uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
   return request_id;
 }
 
-// An older disk of the coordinator asks the nodes of its own map. When the set of nodes changes,
-// half of the previous set must therefore be able to detect a disk without the change.
-bool ShardControl::try_store_layout_position(const ClusterLayout& layout) {
+// The nodes build and drop replicas on the word of a layout, so an older disk of the coordinator
+// must be detected. That disk asks the nodes of its own map, which are the previous set.
+bool ShardControl::try_store_layout_position() {
   const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
-  if (listed_nodes == list_nodes_with_replicas(layout.map)) return true;
   if (!position_request_) position_request_.emplace(supervisor_, layout_position_);
   const size_t up_count = position_request_->send_to_nodes(listed_nodes);
   const std::set<NodeIndex>& stored_nodes = position_request_->get_stored_nodes();
@@ -225,7 +224,7 @@ void ShardControl::write_layout(const ClusterLayout& layout) {
 bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
   if (layout_position_ == 0) write_layout(layout);
   if (layout_position_ == 0 || !try_replicate_in_dispatcher(layout_position_) ||
-      !try_store_layout_position(layout))
+      !try_store_layout_position())
     return false;
   call_postgres([] { StartTransactionCommand(); });
   publish_shard_map(layout, list_nodes_with_replicas(layout.map));

@@ -31,7 +31,7 @@ class ShardControl final : private ControlEnvironment {
   void apply_session_requests();
   void report_missing_votes();
   void update_quorum();
-  bool try_store_layout_position(const ClusterLayout& layout);
+  bool try_store_layout_position();
   void update_nodes();
   void update_cluster_version();
 

@@ -14,6 +14,7 @@
 #include "postgres/settings.h"
 #include "transaction/quorum.h"
 
+#include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -47,7 +48,7 @@ bool has_succeeded(PendingReply& reply) {
 
 // Only a client or a publisher receives an acknowledgement.
 bool is_commit_acknowledged() {
-  return (AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress &&
+  return (is_client_session() || IsLogicalWorker()) && !proc_exit_inprogress &&
          !RecoveryInProgress();
 }
 

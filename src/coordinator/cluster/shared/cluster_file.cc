@@ -1,7 +1,6 @@
 #include "coordinator/cluster/shared/cluster_file.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <numeric>
 
 #include "coordinator/cluster/shared/current_shard_map.h"
@@ -32,19 +31,23 @@ struct VotePage {
 };
 static_assert(sizeof(VotePage) <= BLCKSZ - MAXALIGN(SizeOfPageHeaderData));
 
-VotePage load_vote_page() {
+// Without `may_create`, an empty page is damage.
+VotePage load_vote_page(bool may_create) {
   const auto node_count = static_cast<uint32_t>(get_data_nodes().size());
   VotePage result{kFormatVersion, node_count, generate_random_id(), {}};
-  update_block(kClusterFileNumber, 0, true, [&](Page page) {
+  bool is_empty = false;
+  update_block(kClusterFileNumber, 0, may_create, [&](Page page) {
     auto& content = *reinterpret_cast<VotePage*>(PageGetContents(page));
-    if (!PageIsEmpty(page)) {
+    is_empty = PageIsEmpty(page);
+    if (!is_empty) {
       result = content;
       return false;
     }
     content = result;
     get_used_bytes(page) = reinterpret_cast<char*>(content.vote_numbers + node_count) - page;
-    return true;
+    return may_create;
   });
+  if (is_empty && !may_create) throw_damaged_block(kClusterFileNumber, 0, "empty");
   if (result.format_version != 2 && result.format_version != kFormatVersion) {
     throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not 2 or {}",
                 kClusterFileNumber, result.format_version, kFormatVersion);
@@ -106,7 +109,7 @@ Gxid get_previous_epoch_next_gxid() {
 
 ClusterHistory begin_epoch() {
   const Gxid next_gxid = get_previous_epoch_next_gxid();
-  const VotePage page = load_vote_page();
+  const VotePage page = load_vote_page(true);
   update_block(kClusterFileNumber, 0, true, [](Page block) {
     auto& content = *reinterpret_cast<VotePage*>(PageGetContents(block));
     return std::exchange(content.format_version, kFormatVersion) != kFormatVersion;
@@ -166,19 +169,27 @@ void log_all_vote_numbers() {
 }
 
 ReplayedHistory read_replayed_history() {
-  const VotePage votes = load_vote_page();
+  const VotePage votes = load_vote_page(false);
   ReplayedHistory history{votes.cluster_id,
                           {votes.vote_numbers, votes.vote_numbers + votes.node_count}};
   history.vote_numbers.resize(kMaxNodeCount);
-  const size_t block_count =
-      std::filesystem::file_size(fmt::format("global/{}", kClusterFileNumber)) / BLCKSZ;
+  const BlockNumber block_count = count_blocks(kClusterFileNumber);
   std::vector<Epoch> epochs;
-  epochs.reserve(block_count * BLCKSZ / sizeof(Epoch));
-  for (BlockNumber block_number = 1; block_number < block_count; ++block_number) {
-    update_block(kClusterFileNumber, block_number, false, [&](Page page) {
-      read_epochs(page, epochs);
-      return false;
-    });
+  // Only the last block is not full. It is empty after a crash that preceded its first record.
+  for (BlockNumber block_number = 1;; ++block_number) {
+    epochs.reserve(epochs.size() + BLCKSZ / sizeof(Epoch));
+    bool is_full = false;
+    if (is_block_created(kClusterFileNumber, block_number)) {
+      update_block(kClusterFileNumber, block_number, false, [&](Page page) {
+        read_epochs(page, epochs);
+        is_full = PageGetExactFreeSpace(page) < sizeof(Epoch);
+        return false;
+      });
+    }
+    if (is_full) continue;
+    if (epochs.empty() || block_number + 1 < block_count)
+      throw_damaged_block(kClusterFileNumber, block_number, "missing or empty");
+    break;
   }
   for (const Epoch& epoch : epochs) history.epoch_ids.insert(epoch.id);
   return history;

@@ -56,7 +56,7 @@ struct ReplayedHistory {
   std::set<uint64_t> epoch_ids = {0};
 };
 
-// For a standby. Precondition: it has replayed a layout.
+// Changes nothing, and throws kDataCorrupted unless the file is intact and has an epoch.
 ReplayedHistory read_replayed_history();
 
 // Returns whether the node follows a standby that was promoted in this coordinator's place.
