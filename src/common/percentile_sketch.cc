@@ -15,10 +15,20 @@ namespace {
 // Leaves the exponent and 8 bits of the mantissa.
 constexpr int kDroppedBitCount = 44;
 
+// A subnormal value has a full mantissa after a multiplication by this power of two.
+constexpr int kSubnormalShift = 64;
+constexpr int64_t kBucketsPerExponent = 256;
+
+int64_t get_leading_bits(double value) {
+  return std::bit_cast<int64_t>(std::abs(value)) >> kDroppedBitCount;
+}
+
 // Zero has a bucket of its own. NaN is the greatest value, as in PostgreSQL.
 int64_t get_bucket_key(double value) {
   if (value == 0) return 0;
-  const int64_t magnitude = (std::bit_cast<int64_t>(std::abs(value)) >> kDroppedBitCount) + 1;
+  const int64_t magnitude = std::fpclassify(value) == FP_SUBNORMAL
+                                ? get_leading_bits(std::ldexp(value, kSubnormalShift))
+                                : get_leading_bits(value) + kSubnormalShift * kBucketsPerExponent;
   return value < 0 ? -magnitude : magnitude;
 }
 

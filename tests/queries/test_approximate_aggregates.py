@@ -23,7 +23,8 @@ def facts(oracle):
 
 
 def test_distinct_counts_are_within_their_bound(facts, connection):
-    for value in ["id", "amount", "'key' || id", "id / 7.0::float8", "md5(id::text)::uuid"]:
+    values = ["id", "amount", "'key' || id", "id / 7.0::float8", "md5(id::text)::uuid"]
+    for value in [*values, "(id::bigint << 32) + id"]:
         query = (
             f"SELECT {COUNT}({value}), count(DISTINCT {value}) FROM facts GROUP BY ROLLUP (digits)"
         )
@@ -61,7 +62,9 @@ def test_distinct_counts_follow_the_equality_of_the_type(facts):
 
 
 def test_percentiles_are_within_their_bound(facts, connection):
-    for value in ["amount::float8", "id % 1025 - 512", "exp(id % 1400 - 700.5::float8)"]:
+    values = ["amount::float8", "id % 1025 - 512", "exp(id % 1400 - 700.5::float8)"]
+    # The last two have subnormal values.
+    for value in [*values, "(id - 500) * 1e-320::float8", "id * 1e-312::float8"]:
         for fraction in [0, 0.001, 0.25, 0.5, 0.99, 1]:
             query = (
                 f"SELECT {PERCENTILE}({value}, {fraction}), percentile_disc({fraction})"

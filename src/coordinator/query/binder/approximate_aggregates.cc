@@ -49,7 +49,10 @@ Expression make_value_hash(Expression value, Oid collation_oid) {
                 "mpp.approx_count_distinct does not support nondeterministic collations", "",
                 "Use count(DISTINCT ...).");
   }
-  return make_function("hash_value", kInt64Type, {get_grouping_key(std::move(value))});
+  // The hash that selects shards mixes the low bits of some integers too little for a sketch.
+  return make_function(
+      "hash_value", kInt64Type,
+      {make_function("hash_value", kInt64Type, {get_grouping_key(std::move(value))})});
 }
 
 }  // namespace mpp
