@@ -109,6 +109,19 @@ def test_statements_share_a_view(sales):
     assert check_advice(sales, queries).count("CREATE") == 1
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT kind, sum(60 / (store_id - 1)) FROM sales WHERE store_id > 1 GROUP BY 1",
+        "SELECT kind, sum(store_id * 1000000000) FROM sales WHERE store_id < 3 GROUP BY 1",
+        "SELECT sum(CASE WHEN store_id > 1 THEN 60 / (store_id - 1) END) FROM sales",
+        "SELECT store_id, sum(60 / (store_id - 1)) FROM sales GROUP BY 1 HAVING store_id = 2",
+    ],
+)
+def test_view_stores_no_argument_that_only_a_filter_keeps_from_failing(sales, query):
+    check_advice(sales, [f"{query} ORDER BY 1"])
+
+
 def test_identifiers_and_text_stay_quoted(sales):
     table = '"Sales""; DROP TABLE stores; --' + "ä" * 16 + '"'
     sales.execute(

@@ -166,8 +166,11 @@ std::vector<Aggregation> list_aggregations(Query* query) {
   std::vector<Aggregation> aggregations;
   visit_descendants(query, [&](Node* node, Index) {
     if (!IsA(node, Query) || !is_aggregation(*as<Query>(node))) return;
-    if (auto aggregation = AggregationBuilder().build_aggregation(as<Query>(node)))
-      aggregations.push_back(std::move(*aggregation));
+    std::optional<Aggregation> aggregation =
+        AggregationBuilder().build_aggregation(as<Query>(node));
+    if (!aggregation) return;
+    aggregation->may_exclude_groups = as<Query>(node) != query || query->havingQual != nullptr;
+    aggregations.push_back(std::move(*aggregation));
   });
   return aggregations;
 }

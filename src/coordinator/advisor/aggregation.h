@@ -26,6 +26,8 @@ struct Aggregation {
   // joins, and the arguments of aggregates that cannot be stored.
   std::vector<Node*> key_values;
   std::vector<AggregateCall> aggregates;
+  // HAVING or an enclosing query may exclude rows before the aggregates' arguments are evaluated.
+  bool may_exclude_groups = false;
 };
 
 // Includes those of subqueries and CTEs. Throws Error or PostgresError.

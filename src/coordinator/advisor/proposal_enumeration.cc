@@ -56,6 +56,25 @@ bool has_node(Node* tree, NodeTag tag) {
   return has_descendant(tree, [&](Node* node, Index) { return nodeTag(node) == tag; });
 }
 
+// Returns false only if `node` has a result for all values of its arguments. A stored numeric has
+// at most 1,000 digits, so that its arithmetic does not overflow.
+bool may_fail(Node* node, Index /*depth*/) {
+  constexpr NodeTag kTotalTags[] = {T_BoolExpr, T_BooleanTest,  T_CaseExpr,    T_CaseTestExpr,
+                                    T_CaseWhen, T_CoalesceExpr, T_Const,       T_DistinctExpr,
+                                    T_FuncExpr, T_List,         T_MinMaxExpr,  T_NullIfExpr,
+                                    T_NullTest, T_OpExpr,       T_RelabelType, T_Var};
+  constexpr std::string_view kTotalSymbols[] = {
+      "numeric_abs", "numeric_add", "numeric_eq", "numeric_ge",    "numeric_gt",  "numeric_le",
+      "numeric_lt",  "numeric_mul", "numeric_ne", "numeric_round", "numeric_sub", "numeric_uminus"};
+  bool is_total = contains(kTotalTags, nodeTag(node));
+  visit_node_functions(node, [&](Oid function_oid) {
+    is_total = is_total && function_oid != InvalidOid &&
+               (contains(kTotalSymbols, get_builtin_symbol(function_oid)) ||
+                call_postgres([&] { return get_func_leakproof(function_oid); }));
+  });
+  return !is_total;
+}
+
 // A key of a timestamptz needs a zone that does not depend on the settings.
 std::string get_key_time_zone() {
   const std::string name = pg_get_timezone_name(session_timezone);
@@ -113,10 +132,15 @@ class ProposalBuilder {
     std::ranges::sort(view_.tables);
     view_.tables.insert(view_.tables.begin(), deparser_.describe_table(largest_table));
     for (Node* filter : aggregation.filters) add_filter(filter);
+    const bool has_further_rows = aggregation.may_exclude_groups ||
+                                  tables_.size() < aggregation.tables.size() ||
+                                  view_.joins.size() < aggregation.filters.size();
     for (Node* value : aggregation.key_values) add_keys(value);
     for (const auto& [name, argument, filter] : aggregation.aggregates) {
+      is_guard_omitted_ = has_further_rows;
       const bool is_stored_filter = filter != nullptr && is_storable(filter);
       if (!is_stored_filter) add_keys(filter);
+      is_guard_omitted_ |= filter != nullptr && !is_stored_filter;
       add_aggregate(name == "avg" ? "sum" : name, argument, is_stored_filter ? filter : nullptr);
     }
     return std::move(view_);
@@ -161,6 +185,7 @@ class ProposalBuilder {
   }
 
   [[nodiscard]] bool is_storable(Node* value) const {
+    if (is_guard_omitted_ && has_descendant(value, may_fail)) return false;
     return !has_descendant(value, [&](Node* node, Index) -> bool {
       // Parsing a constant of a user-defined type can run the constraints of a domain.
       if (IsA(node, Const)) return as<Const>(node)->consttype >= FirstNormalObjectId;
@@ -199,6 +224,7 @@ class ProposalBuilder {
   bool add_aggregate_parts(std::string_view name, Node* argument, Node* filter) {
     if (const auto* choice = as<CaseExpr>(argument);
         IsA(argument, CaseExpr) && !is_storable(argument)) {
+      is_guard_omitted_ = true;
       add_keys(as_node(choice->arg));
       foreach_node(CaseWhen, branch, choice->args) {
         add_keys(as_node(branch->expr));
@@ -222,6 +248,8 @@ class ProposalBuilder {
   const TableSet& tables_;
   const Period period_;
   ViewProposal view_;
+  // The view evaluates the current aggregate for rows for which the statement does not.
+  bool is_guard_omitted_ = false;
 };
 
 std::vector<TableSet> list_connected_subsets(const Aggregation& aggregation, int first_table) {
