@@ -151,7 +151,7 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
 void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
                        RelOptInfo* relation) {
   call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
-  refuse_unexpanded_view(*root->simple_rte_array[relation->relid]);
+  refuse_unexpanded_view(*root->parse, static_cast<int>(relation->relid));
   hide_index_scans(relation_oid, relation);
   hide_current_constraints(relation_oid, relation);
   if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid);

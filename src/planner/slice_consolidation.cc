@@ -81,7 +81,8 @@ class SliceProfile {
       return;
     }
     if (const auto* scan = get_operator<ScanOperator>(node)) {
-      if (input_.tables.at(scan->table_index).placement == Placement::kReplicated) return;
+      // The copy of a replicated table is not replicated.
+      if (scan->is_replicated) return;
       partitioned_scans_.push_back(&node);
       scan_transfer_cost_ += estimate_transfer_cost(node);
     } else if (node.children.empty() && get_operator<ValuesOperator>(node) == nullptr) {

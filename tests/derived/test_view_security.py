@@ -4,6 +4,7 @@ import pytest
 from psycopg import errors
 
 from harness.derived_storage import get_storage_name
+from harness.explain import explain, find_nodes
 
 DEFINITION = "SELECT k, sum(n) AS total FROM t WHERE k <> 3 GROUP BY k"
 ALL_ROWS = [(0, 180), (1, 190), (2, 200)]
@@ -106,3 +107,34 @@ def test_statistics_of_the_stored_rows_are_hidden(session):
     query = "SELECT attname FROM pg_stats WHERE schemaname = 'pg_mpp_derived'"
     assert fetch_rows(session, "NONE", query)
     assert not fetch_rows(session, "reader", query)
+
+
+def has_counters(session, role, query):
+    session.execute(f"SET ROLE {role}")
+    scans = find_nodes(explain(session, query, ", ANALYZE"), "Scan")
+    session.execute("RESET ROLE")
+    assert scans
+    return any("Actual Rows" in scan for scan in scans)
+
+
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT * FROM v WHERE k = 1", "SELECT k, (SELECT count(*) FROM pg_am WHERE oid > k) FROM v"],
+)
+def test_counters_of_a_named_view_need_the_privilege_on_its_table(session, query):
+    assert has_counters(session, "owner", query)
+    assert not has_counters(session, "reader", query)
+    session.execute("GRANT SELECT ON t TO reader")
+    assert has_counters(session, "reader", query)
+
+
+def test_counters_of_a_matched_view_need_the_privilege_on_its_table(session):
+    query = "SELECT count(*) FROM t WHERE k = 3"
+    session.execute("GRANT SELECT (k) ON t TO reader")
+    assert has_counters(session, "reader", query)
+    session.execute(
+        "CREATE MATERIALIZED VIEW w WITH (mpp.incremental) AS SELECT FROM t GROUP BY k, n"
+    )
+    assert has_counters(session, "owner", query)
+    assert not has_counters(session, "reader", query)
+    assert fetch_rows(session, "reader", query) == [(10,)]

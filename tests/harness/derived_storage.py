@@ -3,6 +3,8 @@
 import psycopg
 from psycopg.rows import TupleRow
 
+from harness.explain import explain, iterate_nodes
+
 Connection = psycopg.Connection[TupleRow]
 
 
@@ -37,3 +39,9 @@ def check_no_orphans(connection: Connection) -> None:
            LEFT JOIN pg_class AS object ON object.oid = object_oid
            WHERE storage.oid IS NULL OR object.oid IS NULL"""
     ).fetchall()
+
+
+def list_read_derived_tables(connection: Connection, query: str) -> list[str]:
+    """Returns the names of the copies and views in the plan of `query`."""
+    nodes = iterate_nodes(explain(connection, query))
+    return [n for node in nodes for n in node.get("Derived Tables", "").split(", ") if n]

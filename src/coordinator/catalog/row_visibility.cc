@@ -34,7 +34,9 @@ bool can_read_all_rows(Oid relation_oid) {
 bool has_row_barrier(const EState& executor) {
   return has_relation(executor, [](Relation relation) -> bool {
     return relation->rd_rel->relrowsecurity ||
-           (relation->rd_rel->relkind == RELKIND_VIEW && RelationIsSecurityView(relation));
+           (relation->rd_rel->relkind == RELKIND_VIEW && RelationIsSecurityView(relation)) ||
+           (relation->rd_rel->relkind == RELKIND_MATVIEW &&
+            !has_privs_of_role(GetUserId(), relation->rd_rel->relowner));
   });
 }
 

@@ -12,7 +12,8 @@ namespace mpp {
 // Returns whether the role has the SELECT privilege on the whole table, and no policy applies.
 bool can_read_all_rows(Oid relation_oid);
 
-// Returns whether the statement names a security_barrier view or a table with row security.
+// Returns whether the statement names a table with row security, a security_barrier view, or
+// another role's materialized view, which is a barrier if it is incremental.
 bool has_row_barrier(const EState& executor);
 
 // Returns whether the statement may contain expressions that another role has written: those of

@@ -17,6 +17,8 @@ struct DerivedTableReport {
   std::map<DerivedTableId, std::string> rejection_reasons;
   // One of `used_ids` is a view.
   bool has_matched_view = false;
+  // Measures the time that matching has taken for all trees of the plan; see view_matching.cc.
+  size_t matching_effort = 0;
 
   void record_use(DerivedTableId id) {
     used_ids.insert(id);

@@ -10,6 +10,7 @@
 #include "coordinator/derived/catalog/copy_definition.h"
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
+#include "coordinator/query/analysis/view_dependence.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -144,6 +145,8 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
     return UnusableReason{*reason};
   if (!try_lock_relation(table.object_oid) || !try_lock_relation(table.storage_oid))
     return UnusableReason{"concurrently rebuilt, altered or dropped"};
+  if (auto reason = is_copy ? std::nullopt : find_dependence_reason(table.object_oid))
+    return UnusableReason{*reason};
   if (!table.is_valid) {
     const bool is_populated = RelationIsPopulated(OpenRelation(table.object_oid, NoLock).get());
     return UnusableReason{is_populated ? "not built" : "not populated", is_populated};

@@ -4,6 +4,7 @@
 
 #include "common/fault_point.h"
 #include "coordinator/catalog/storage_file.h"
+#include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/catalog/source_members.h"
@@ -11,8 +12,13 @@
 #include "coordinator/derived/maintenance/copy_maintenance.h"
 #include "coordinator/derived/maintenance/maintenance_scope.h"
 #include "coordinator/derived/maintenance/view_maintenance.h"
+#include "coordinator/query/analysis/view_dependence.h"
+#include "coordinator/query/evaluation_error.h"
+#include "coordinator/write/transaction_writes.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "catalog/pg_authid_d.h"
 #include "commands/vacuum.h"
 #include "storage/lmgr.h"
@@ -34,10 +40,17 @@ void analyze_storage_table(Oid storage_oid) {
   call_postgres([&] { analyze_rel(storage_oid, nullptr, &parameters, NIL, true, nullptr); });
 }
 
-void record_base(Oid object_oid, uint64_t unfolded_row_count) {
+// The stored rows are those of the members in `scanned.sources`.
+void record_base(const DerivedTable& scanned, uint64_t unfolded_row_count) {
+  const Oid object_oid = scanned.object_oid;
   hit_fault_point("derived_before_base");
   record_derived_base(object_oid, GetActiveSnapshot());
   const std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  // An attachment that maintains no derived table does not wait for this task.
+  for (size_t index = 0; table && index < table->sources.size(); ++index) {
+    if (find_missing_history(scanned.sources[index], table->sources[index], table->base))
+      throw_concurrent_partition_change();
+  }
   if (table && table->kind == DerivedKind::kCopy && !are_base_identities_valid(*table))
     invalidate_derived_table(object_oid, "its key is valid only with uncommitted changes");
   update_derived_activity(object_oid, [&](DerivedActivity& activity) {
@@ -70,10 +83,37 @@ std::optional<DerivedTable> lock_maintained_tables(Oid object_oid) {
   return table;
 }
 
+// Such a view never has stored rows, so it needs no maintenance.
+bool has_dependent_definition(const DerivedTable& table) {
+  return table.kind == DerivedKind::kView && find_dependence_reason(table.object_oid);
+}
+
+bool has_written_source(const DerivedTable& table) {
+  return std::ranges::any_of(table.sources, [](const DerivedSource& source) {
+    return std::ranges::any_of(source.members, [](const SourceMember& member) {
+      return get_transaction_writes().written_table_oids.contains(member.table_oid);
+    });
+  });
+}
+
+// The base has the rows that the transaction has deleted or updated. If an expression may have
+// failed for one of those, this returns false, and a worker builds the view after the commit.
+bool try_fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
+  try {
+    run_in_subtransaction([&] { fill_view(view, base); });
+    return true;
+  } catch (const Error& error) {
+    if (!is_evaluation_error(error) || !has_written_source(view)) throw;
+    record_derived_error(view.object_oid, error.get_info().message);
+    return false;
+  }
+}
+
 }  // namespace
 
 void build_derived_table(Oid object_oid) {
   const DerivedTable table = reset_derived_table(object_oid);
+  if (has_dependent_definition(table)) return;
   if (const std::optional<std::string> reason = find_ownership_reason(table)) {
     const std::string message =
         fmt::format("\"{}\" stores no rows, because {}", table.name, *reason);
@@ -81,9 +121,14 @@ void build_derived_table(Oid object_oid) {
     return;
   }
   const MaintenanceScope scope(table.owner_oid);
-  if (can_have_rows(table))
-    (table.kind == DerivedKind::kView ? fill_view : fill_copy)(table, scope.get_base());
-  record_base(object_oid, 0);
+  if (can_have_rows(table)) {
+    if (table.kind == DerivedKind::kCopy) {
+      fill_copy(table, scope.get_base());
+    } else if (!try_fill_view(table, scope.get_base())) {
+      return;
+    }
+  }
+  record_base(table, 0);
   if (table.kind == DerivedKind::kView) analyze_storage_table(table.storage_oid);
 }
 
@@ -100,12 +145,14 @@ std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
   const bool is_view = table->kind == DerivedKind::kView;
   const uint64_t row_count =
       can_have_rows(*table) ? (is_view ? advance_view : advance_copy)(*table, scope.get_base()) : 0;
-  record_base(object_oid,
+  record_base(*table,
               is_view ? get_derived_activity(object_oid).unfolded_row_count + row_count : 0);
   return row_count;
 }
 
 void advance_derived_table(Oid object_oid) {
+  const std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  if (table && has_dependent_definition(*table)) return;
   if (!try_advance_derived_table(object_oid)) build_derived_table(object_oid);
 }
 
@@ -144,6 +191,9 @@ void add_source_members(Oid object_oid, Oid source_oid) {
 void fold_derived_table(Oid object_oid, FoldExtent extent) {
   const std::optional<DerivedTable> table = lock_derived_table(object_oid);
   if (!table || !table->is_valid || table->kind != DerivedKind::kView) return;
+  // The transaction's snapshot would see the folded rows beside those that later commits have
+  // replaced. With a new base, it reads the sources if there is such a commit.
+  if (IsolationUsesXactSnapshot() && !try_advance_derived_table(object_oid)) return;
   const OpenRelation storage(table->storage_oid, RowExclusiveLock);
   const MaintenanceScope scope(table->owner_oid);
   fold_view(*table, extent);

@@ -10,6 +10,8 @@ namespace mpp {
 
 MaintenanceScope::MaintenanceScope(Oid owner_oid) : role_scope_(owner_oid, UserCode::kRefused) {
   set_scoped_setting("row_security", "off");
+  // Another zone can give the name 'UTC' in a view's definition another offset.
+  set_scoped_setting("TimeZone", "UTC");
   call_postgres([&] {
     CommandCounterIncrement();
     PushCopiedSnapshot(GetLatestSnapshot());

@@ -30,8 +30,9 @@ ColumnNumber find_key_number(const Query& query, const TargetEntry& target) {
   return 0;
 }
 
-// By default, the rows are distributed and sorted by all keys.
+// By default, the rows are distributed and sorted by all keys that can be in mpp.order_by.
 PlacementLabels choose_placement(Relation view, const Query& query,
+                                 const ViewDefinition& definition,
                                  const PlacementOptions& options) {
   PlacementLabels placement;
   apply_placement_options(view, options, placement);
@@ -48,8 +49,9 @@ PlacementLabels choose_placement(Relation view, const Query& query,
                     name);
     }
     if (!columns->empty()) continue;
-    for (ColumnNumber number = 1; number <= list_length(query.groupClause); ++number)
-      columns->push_back(number);
+    for (ColumnNumber number = 1; number <= list_length(query.groupClause); ++number) {
+      if (definition.columns[number - 1].type.id != TypeId::kOpaque) columns->push_back(number);
+    }
   }
   return placement;
 }
@@ -101,8 +103,9 @@ void register_incremental_view(Oid view_oid, const PlacementOptions& options) {
   std::vector<Oid> source_oids;
   for (const ViewSource& source : view.definition.sources)
     source_oids.push_back(source.relation_id);
-  const StorageDefinition storage{list_storage_columns(view),
-                                  choose_placement(OpenRelation(view_oid).get(), *query, options)};
+  const StorageDefinition storage{
+      list_storage_columns(view),
+      choose_placement(OpenRelation(view_oid).get(), *query, view.definition, options)};
   const Oid storage_oid = create_derived_view(view_oid, source_oids, storage).storage_oid;
   check_placement(OpenRelation(storage_oid).get(), storage.placement);
   write_view_label(OpenRelation(view_oid).get(), options);

@@ -2,6 +2,7 @@
 
 #include "coordinator/derived/view_definition/view_binding.h"
 #include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/query/analysis/zone_names.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
@@ -15,7 +16,6 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "pgtime.h"
 #include "rewrite/prs2lock.h"
-#include "utils/builtins.h"
 #include "utils/inval.h"
 #include "utils/syscache.h"
 }
@@ -35,6 +35,11 @@ void invalidate_definitions(Datum /*argument*/, Oid relation_oid) {
   });
 }
 
+// A view with another dependence is accepted, but stores no rows; see view_dependence.h.
+bool is_setting_dependent_cast(Node* node, Index /*depth*/) {
+  return IsA(node, CoerceViaIO) && !analyze_node(node).read_settings.is_empty();
+}
+
 void check_clauses(Query& query) {
   const FunctionProperties functions = analyze_expression(&query);
   const std::pair<bool, const char*> features[] = {
@@ -49,23 +54,19 @@ void check_clauses(Query& query) {
       {query.limitCount != nullptr || query.limitOffset != nullptr, "LIMIT or OFFSET"},
       {!query.hasAggs && query.groupClause == NIL, "a query without GROUP BY or an aggregate"},
       {functions.is_mutable(), "an expression that is not immutable"},
-      {!functions.read_settings.is_empty(), "an expression that depends on a setting"},
+      {has_descendant(&query, is_setting_dependent_cast),
+       "an expression that depends on a setting"},
       {functions.is_user_defined, "a user-defined function"}};
   for (const auto& [is_used, name] : features) {
     if (is_used) throw UnsupportedQuery(name);
   }
 }
 
-// These functions are declared immutable, but TimeZone and timezone_abbreviations determine the
-// offset of an abbreviation such as 'CST'.
+// TimeZone and timezone_abbreviations determine the offset of an abbreviation such as 'CST'.
 void check_time_zone_argument(const FuncExpr& call) {
-  if (!get_builtin_symbol(call.funcid).ends_with("_zone")) return;
-  const auto* zone =
-      as<Const>(list_length(call.args) == 2 ? linitial(call.args) : llast(call.args));
-  if (IsA(zone, Const) && !zone->constisnull) {
-    const char* name = call_postgres([&] { return TextDatumGetCString(zone->constvalue); });
-    if (strchr(name, '/') != nullptr || pg_strcasecmp(name, "UTC") == 0) return;
-  }
+  if (!takes_zone_name(call.funcid)) return;
+  const char* name = find_zone_name(call.funcid, call.args);
+  if (name != nullptr && (is_full_zone_name(name) || pg_strcasecmp(name, "UTC") == 0)) return;
   throw UnsupportedQuery("a time zone other than 'UTC' or a constant like 'Europe/Paris'");
 }
 
@@ -147,7 +148,7 @@ class ViewAnalyzer {
   void add_key(const SortGroupClause& clause, Node* key) {
     require_native_equality(clause, exprType(key), exprCollation(key));
     Expression value = bind_value(key);
-    if (value.type.id == TypeId::kOpaque || !are_equal_values_identical(value)) {
+    if (!are_equal_values_identical(value)) {
       throw UnsupportedQuery("a GROUP BY key whose equal values can differ");
     }
     view_.columns.push_back({StoredRole::kKey, value.type, std::move(value)});

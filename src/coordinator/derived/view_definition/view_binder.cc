@@ -3,7 +3,6 @@
 #include "common/fault_point.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/write_horizons.h"
-#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/view_definition/view_binding.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/write/transaction_writes.h"
@@ -34,10 +33,12 @@ SignedRows scan_table(QueryPlan& plan, std::vector<BoundTable>& tables, BoundTab
   return {{std::move(scan)}, std::move(columns)};
 }
 
+const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
+  return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
+}
+
 bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
-  const auto recorded = std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid);
-  if (inspect_source(source_oid).source.members != recorded->members) return true;
-  return std::ranges::any_of(recorded->members, [&](const SourceMember& member) {
+  return std::ranges::any_of(get_members(view, source_oid), [&](const SourceMember& member) {
     // The session's own rows may still be buffered.
     return get_transaction_writes().written_table_oids.contains(member.table_oid) ||
            may_be_written_since(member.storage_id, view.base);
@@ -60,26 +61,13 @@ ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const D
   member_change_ = &change;
 }
 
-std::vector<SourceMember> ViewBinder::list_members(Oid source_oid, SourceVersions versions) const {
-  const auto recorded = std::ranges::find(view_.sources, source_oid, &DerivedSource::table_oid);
-  if (member_change_ != nullptr)
-    return versions == SourceVersions::kChanges ? member_change_->source.members
-                                                : recorded->members;
-  SourceInspection current = inspect_source(source_oid);
-  // A partition may have been attached since the catalog found the view usable.
-  if ((versions != SourceVersions::kTarget || !target_) &&
-      find_missing_history(*recorded, current.source, view_.base)) {
-    throw_error(sqlstate::kSnapshotTooOld, "the partitions that view \"{}\" reads have changed",
-                view_.name);
-  }
-  return std::move(current.source.members);
-}
-
 SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions versions) {
   VersionRange range{.to_snapshot = versions == SourceVersions::kBase ? view_.base : target_};
   const bool has_sign = versions == SourceVersions::kChanges;
   if (has_sign && member_change_ == nullptr) range.from_snapshot = view_.base;
-  const std::vector<SourceMember> members = list_members(source.relation_id, versions);
+  const std::vector<SourceMember>& members = has_sign && member_change_ != nullptr
+                                                 ? member_change_->source.members
+                                                 : get_members(view_, source.relation_id);
   std::vector<SignedRows> scans;
   const auto reference_id = static_cast<uint32_t>(tables_.size());
   for (const SourceMember& member : members) {

@@ -15,7 +15,7 @@ namespace mpp {
 std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid);
 
 // Each call adds new columns to `plan`, and one entry per scan to `tables`. The rows are ungrouped;
-// see merge_signed_rows().
+// see merge_signed_rows(). It scans the members in view.sources, which must be those of the target.
 class ViewBinder {
  public:
   // Without a `target`, the sources are read with the statement's snapshot and own writes.
@@ -45,8 +45,6 @@ class ViewBinder {
   [[nodiscard]] std::vector<ChangeHandling> choose_handlings(
       std::span<const Oid> unchanged_oids) const;
   std::vector<SignedRows> bind_change_terms(std::span<const ChangeHandling> handlings);
-  [[nodiscard]] std::vector<SourceMember> list_members(Oid source_oid,
-                                                       SourceVersions versions) const;
   SignedRows scan_source(const ViewSource& source, SourceVersions versions);
 
   QueryPlan& plan_;

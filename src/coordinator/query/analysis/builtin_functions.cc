@@ -42,15 +42,46 @@ constexpr BuiltinFunction kBuiltinFunctions[] = {
      kServerState},
 };
 
+struct ImmutableReaders {
+  // As BuiltinFunction::prefixes.
+  std::string_view prefixes;
+  std::string_view setting_names;
+};
+
+constexpr ImmutableReaders kImmutableReaders[] = {
+    {"generate_series_timestamptz_at_zone jsonb_path_ timestamp_zone timestamptz_age "
+     "timestamptz_mi_interval_at_zone timestamptz_pl_interval_at_zone timestamptz_trunc_zone "
+     "timestamptz_zone",
+     "TimeZone timezone_abbreviations"},
+    {"box_out circle_out float4out float8out line_out lseg_out path_out point_out poly_out xpath",
+     "extra_float_digits"},
+    {"byteaout", "bytea_output"},
+    {"quote_ident", "quote_all_identifiers"},
+};
+
+bool has_listed_prefix(std::string_view symbol, std::string_view prefixes) {
+  for (const std::string_view prefix : absl::StrSplit(prefixes, ' ')) {
+    if (symbol.starts_with(prefix)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 BuiltinFunction find_builtin_function(std::string_view symbol) {
   for (const BuiltinFunction& entry : kBuiltinFunctions) {
-    for (const std::string_view prefix : absl::StrSplit(entry.prefixes, ' ')) {
-      if (symbol.starts_with(prefix)) return entry;
-    }
+    if (has_listed_prefix(symbol, entry.prefixes)) return entry;
   }
   return {};
+}
+
+SettingSet find_immutable_reads(std::string_view symbol) {
+  SettingSet settings;
+  for (const auto& [prefixes, setting_names] : kImmutableReaders) {
+    if (!has_listed_prefix(symbol, prefixes)) continue;
+    for (const std::string_view name : absl::StrSplit(setting_names, ' ')) settings.add_name(name);
+  }
+  return settings;
 }
 
 }  // namespace mpp

@@ -1,6 +1,6 @@
 #pragma once
 
-// What pg_proc does not record about PostgreSQL's stable and volatile functions.
+// What pg_proc does not record about PostgreSQL's functions.
 
 #include <string_view>
 
@@ -33,5 +33,7 @@ struct BuiltinFunction {
 
 // Returns the first entry that has a prefix of `symbol`, or a default-constructed one.
 BuiltinFunction find_builtin_function(std::string_view symbol);
+// Returns the settings that a function reads although it is declared immutable.
+SettingSet find_immutable_reads(std::string_view symbol);
 
 }  // namespace mpp

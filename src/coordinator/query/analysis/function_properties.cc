@@ -7,6 +7,7 @@
 
 #include "coordinator/query/analysis/builtin_functions.h"
 #include "coordinator/query/analysis/domain_checks.h"
+#include "coordinator/query/analysis/zone_names.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -14,8 +15,8 @@ extern "C" {
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
+#include "miscadmin.h"
 #include "optimizer/optimizer.h"
-#include "parser/parse_coerce.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/guc_tables.h"
@@ -57,7 +58,6 @@ constexpr NodeTag kQueryStructureTags[] = {T_Aggref,
                                            T_TargetEntry,
                                            T_Var,
                                            T_WindowClause,
-                                           T_WindowFunc,
                                            T_WindowFuncRunCondition,
                                            T_WithCheckOption};
 
@@ -113,14 +113,79 @@ bool validates_builtin_type(const FuncExpr& call) {
   return type_oid == INETOID || std::ranges::count(kScalarTypeOids, type_oid) > 0;
 }
 
+std::string_view get_symbol_or_name(Oid function_oid) {
+  const std::string_view symbol = get_builtin_symbol(function_oid);
+  return symbol.empty() ? call_postgres([&] { return get_func_name(function_oid); }) : symbol;
+}
+
 BuiltinFunction get_builtin_entry(Oid function_oid) {
   static absl::flat_hash_map<Oid, BuiltinFunction> entries;
-  if (!entries.contains(function_oid)) {
-    std::string_view symbol = get_builtin_symbol(function_oid);
-    if (symbol.empty()) symbol = call_postgres([&] { return get_func_name(function_oid); });
-    entries[function_oid] = find_builtin_function(symbol);
-  }
+  if (!entries.contains(function_oid))
+    entries[function_oid] = find_builtin_function(get_symbol_or_name(function_oid));
   return entries[function_oid];
+}
+
+// C-style code. Extensions declare such functions immutable, as for cube and hstore(record).
+bool may_call_output_function(Oid function_oid) {
+  Oid* argument_types = nullptr;
+  int argument_count = 0;
+  return get_func_signature(function_oid, &argument_types, &argument_count) == CSTRINGOID ||
+         std::ranges::count(std::span(argument_types, argument_count), RECORDOID) > 0;
+}
+
+SettingSet get_immutable_reads(Oid function_oid) {
+  if (function_oid >= FirstNormalObjectId) {
+    const bool is_output = call_postgres([&] { return may_call_output_function(function_oid); });
+    return SettingSet(is_output ? kFormatSettings : kNoSettings);
+  }
+  static absl::flat_hash_map<Oid, SettingSet> entries;
+  if (!entries.contains(function_oid))
+    entries[function_oid] = find_immutable_reads(get_symbol_or_name(function_oid));
+  return entries[function_oid];
+}
+
+// Returns whether a constant argument keeps an immutable function from reading the time zone
+// settings: the full name of a zone, or a JSON path without a method for times.
+bool has_zone_independent_argument(Oid function_oid, const List* arguments) {
+  if (const char* zone_name = find_zone_name(function_oid, arguments))
+    return is_full_zone_name(zone_name);
+  const auto* path = list_length(arguments) > 1 ? as<Const>(lsecond(arguments)) : nullptr;
+  return path != nullptr && IsA(path, Const) && path->consttype == JSONPATHOID &&
+         !path->constisnull && call_postgres([&] {
+           return strstr(OidOutputFunctionCall(F_JSONPATH_OUT, path->constvalue), "time") ==
+                  nullptr;
+         });
+}
+
+// C-style code. Returns the default values that PostgreSQL's planner will add to a call. Those of
+// built-in functions are constants.
+List* list_omitted_arguments(Oid function_oid, const List* arguments) {
+  if (function_oid < FirstNormalObjectId) return NIL;
+  const int parameter_count = get_func_nargs(function_oid);
+  if (parameter_count <= list_length(arguments)) return NIL;
+  Bitmapset* given_indexes = nullptr;
+  foreach_ptr(Node, argument, arguments) {
+    given_indexes = bms_add_member(given_indexes, IsA(argument, NamedArgExpr)
+                                                      ? as<NamedArgExpr>(argument)->argnumber
+                                                      : foreach_current_index(argument));
+  }
+  HeapTuple tuple = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid));
+  const auto* defaults = as<List>(stringToNode(
+      TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_proargdefaults))));
+  List* omitted = NIL;
+  foreach_ptr(Node, value, defaults) {
+    const int index = parameter_count - list_length(defaults) + foreach_current_index(value);
+    if (!bms_is_member(index, given_indexes)) omitted = lappend(omitted, value);
+  }
+  return omitted;
+}
+
+FunctionProperties analyze_omitted_arguments(Oid function_oid, const List* arguments) {
+  return analyze_expression(call_postgres([&] {
+    // A default value can call its own function.
+    check_stack_depth();
+    return list_omitted_arguments(function_oid, arguments);
+  }));
 }
 
 void add_setting_argument(const FuncExpr& call, FunctionProperties& properties) {
@@ -142,17 +207,6 @@ bool prints_only_scalars(Oid function_oid, const List* arguments) {
     if (std::ranges::count(kScalarTypeOids, exprType(argument)) == 0) return false;
   }
   return true;
-}
-
-// PostgreSQL declares the output functions of these types as immutable.
-void add_output_settings(const CoerceViaIO& conversion, SettingSet& settings) {
-  const Oid type_oid =
-      call_postgres([&] { return getBaseType(exprType(as_node(conversion.arg))); });
-  if (type_oid == BYTEAOID) settings.add_name("bytea_output");
-  if (type_oid == FLOAT4OID || type_oid == FLOAT8OID ||
-      call_postgres([&] { return TypeCategory(type_oid); }) == TYPCATEGORY_GEOMETRIC) {
-    settings.add_name("extra_float_digits");
-  }
 }
 
 SettingGroups get_read_settings(const SQLValueFunction& function) {
@@ -183,7 +237,10 @@ FunctionProperties analyze_function(Oid function_oid) {
   FunctionProperties properties{.is_user_defined = function_oid >= FirstNormalObjectId,
                                 .is_shippable = !get_builtin_symbol(function_oid).empty()};
   const char volatility = call_postgres([&] { return func_volatile(function_oid); });
-  if (volatility == PROVOLATILE_IMMUTABLE) return properties;
+  if (volatility == PROVOLATILE_IMMUTABLE) {
+    properties.read_settings = get_immutable_reads(function_oid);
+    return properties;
+  }
   const BuiltinFunction entry =
       properties.is_user_defined ? BuiltinFunction() : get_builtin_entry(function_oid);
   if (volatility == PROVOLATILE_STABLE) {
@@ -216,6 +273,11 @@ FunctionProperties analyze_node(Node* node) {
         prints_only_scalars(function_oid, arguments)) {
       properties.read_settings = SettingSet(kFormatSettings);
     }
+    if (!properties.is_mutable() && !properties.is_user_defined &&
+        !properties.read_settings.is_empty() &&
+        has_zone_independent_argument(function_oid, arguments)) {
+      properties.read_settings = SettingSet();
+    }
   });
   const auto add_stable_reads = [&](SettingGroups groups) {
     properties.add_properties({.volatility = Volatility::kStable,
@@ -226,9 +288,11 @@ FunctionProperties analyze_node(Node* node) {
     case T_FuncExpr:
       add_setting_argument(*as<FuncExpr>(node), properties);
       properties.is_shippable |= validates_builtin_type(*as<FuncExpr>(node));
+      properties.add_properties(analyze_omitted_arguments(as<FuncExpr>(node)->funcid, arguments));
       break;
-    case T_CoerceViaIO:
-      add_output_settings(*as<CoerceViaIO>(node), properties.read_settings);
+    case T_WindowFunc:
+      properties.add_properties(
+          analyze_omitted_arguments(as<WindowFunc>(node)->winfnoid, as<WindowFunc>(node)->args));
       break;
     case T_SQLValueFunction:
       add_stable_reads(get_read_settings(*as<SQLValueFunction>(node)));

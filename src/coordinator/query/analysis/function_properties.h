@@ -36,7 +36,8 @@ struct FunctionProperties {
   // Each function is compiled into the server, and reads only the settings that the data nodes get.
   // can_evaluate_on_nodes() adds the checks of types and collations.
   bool is_shippable = true;
-  // The settings on which the stable functions depend, also those in the constraints of domains.
+  // The settings on which the stable functions depend, also those in the constraints of domains,
+  // and those that some functions read although they are declared immutable.
   SettingSet read_settings;
   // The settings that set_config() or SET is seen to assign. Effect::kAny can change others too.
   SettingSet assigned_settings;

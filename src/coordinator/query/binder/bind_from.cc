@@ -11,7 +11,6 @@
 extern "C" {
 #include "catalog/pg_type.h"
 #include "optimizer/prep.h"
-#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -231,6 +230,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
   }
   RangeTblEntry* entry = get_entry(scope, index);
   std::optional<size_t> source_index = find_postgres_source(entry);
+  const size_t first_table_index = bound_.tables.size();
   BoundSelect select;
   if (!source_index) {
     try {
@@ -271,9 +271,9 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
     scope.columns[{index, position + 1}] = select.columns[position];
   }
   if (entry->security_barrier) {
-    // The barrier of an incremental view is above its aggregation, which stored rows may replace.
-    bound_.has_security_barrier_view |=
-        call_postgres([&] { return get_rel_relkind(entry->relid); }) != RELKIND_MATVIEW;
+    bound_.has_security_barrier_view = true;
+    for (BoundTable& table : std::span(bound_.tables).subspan(first_table_index))
+      table.is_in_security_barrier_view = true;
     add_barrier(select.node);
   }
   return std::move(select.node);

@@ -203,7 +203,8 @@ void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId stora
   add_scanned_partition(scan, storage_id);
 }
 
-List* Binder::list_members(Relation parent, int index, const Scope& scope) {
+List* Binder::list_members(Relation parent, int index, const Scope& scope,
+                           std::vector<Oid>& pruned_oids) {
   const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
   List* planned_oids =
       execution_ ? find_partition_list(execution_->partition_lists, entry->relid) : NIL;
@@ -214,8 +215,8 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
     return execution_ ? planned_oids : lock_matching_members(parent, NIL);
   }
   if (execution_ && !execution_->can_prune_partitions) return list_existing_tables(planned_oids);
-  const auto list_partitions = [&](List* conjuncts) {
-    return execution_ ? prune_planned_partitions(parent, conjuncts, planned_oids)
+  const auto list_partitions = [&](List* conjuncts, std::vector<Oid>& excluded_oids) {
+    return execution_ ? prune_planned_partitions(parent, conjuncts, planned_oids, excluded_oids)
                       : lock_matching_members(parent, conjuncts);
   };
   // The analysis must cover every execution, so it prunes by immutable values only. They include
@@ -224,10 +225,11 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   List* restrictions = is_analyzing()
                            ? folder_.simplify_predicate(substitute_planned_parameters(filter))
                            : folder_.fold_predicate(filter);
-  List* member_oids = list_partitions(restrictions);
+  List* member_oids = list_partitions(restrictions, pruned_oids);
   if (has_distributed_table(member_oids)) return member_oids;
   // One scan remains in any case, because it defines the columns.
-  List* all_oids = list_partitions(NIL);
+  std::vector<Oid> no_oids;
+  List* all_oids = list_partitions(NIL, no_oids);
   foreach_oid(member_oid, all_oids) {
     if (!is_distributed_table(OpenRelation(member_oid).get())) continue;
     return call_postgres([&] { return lappend_oid(member_oids, member_oid); });
@@ -240,7 +242,8 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
   const OpenRelation parent(entry->relid);
   const char* alias = entry->eref->aliasname;
-  List* member_oids = list_members(parent.get(), index, scope);
+  const auto choice = std::make_shared<PartitionChoice>();
+  List* member_oids = list_members(parent.get(), index, scope, choice->pruned_oids);
   const std::optional<TableHistory> history = resolve_history(*entry, member_oids);
   const bool reads_table_oid =
       contains(scope.system_attributes, std::pair(index, TableOidAttributeNumber));
@@ -267,6 +270,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
       has_local_member = true;
       continue;
     }
+    choice->scanned_oids.push_back(member_oid);
     const AttrMap* map = map_attributes(member.get(), parent.get());
     const std::shared_ptr<const TableDescriptor> table =
         describe_scanned_storage(member.get(), execution_);
@@ -309,6 +313,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   for (size_t child = 0; child < scans.size(); ++child) {
     BoundTable& table = bound_.tables[get_operator<ScanOperator>(scans[child])->table_index];
     table.reference_id = reference_id;
+    if (parent->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) table.partition_choice = choice;
     // A filter on tableoid differs among the scans, so no single scan of a copy can replace them.
     table.reference_scan_count = reads_table_oid && scans.size() > 1 ? 0 : scans.size();
     add_system_columns(scans[child], *entry, reads_table_oid, append.child_columns[child]);

@@ -170,7 +170,8 @@ class Binder {
   PlanNode bind_stored_table(Relation relation, const char* alias, std::vector<ColumnId>& columns);
 
   // Returns the relation of range table entry `index`, and the descendants that the query reads.
-  List* list_members(Relation parent, int index, const Scope& scope);
+  // At execution, sets PartitionChoice::pruned_oids.
+  List* list_members(Relation parent, int index, const Scope& scope, std::vector<Oid>& pruned_oids);
   // Appends the locator and both forms of tableoid to `columns`, and applies TABLESAMPLE.
   // For a change scan, appends only kIsDeletedAttribute.
   void add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,

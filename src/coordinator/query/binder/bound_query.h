@@ -4,6 +4,7 @@
 // find out whether the engine can run the query, and again for every execution, when parameters and
 // stable functions have values. It never changes the Query. Functions throw Error or PostgresError.
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,14 @@ QueryAnalysis analyze_query(Query* query);
 // `is_error_allowed`, it must also be unable to raise an error.
 bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed = true);
 
+// The partitions of one reference to a partitioned table.
+struct PartitionChoice {
+  // The leaf partitions that the reference reads.
+  std::vector<Oid> scanned_oids;
+  // Those that its filters exclude. The descendants of a partitioned one are not listed.
+  std::vector<Oid> pruned_oids;
+};
+
 struct BoundTable {
   Oid relation_oid = InvalidOid;
   // The table that the query names, whose privileges and policies apply. It is `relation_oid` or
@@ -68,9 +77,12 @@ struct BoundTable {
   std::vector<Oid> partition_oids;
   // Those of the ScanOperator.
   VersionRange versions;
-  // Whether row security or a security_barrier view may hide rows of the table from the current
-  // user. Set by optimize_bound_query().
+  // Whether the scan may read rows or values that row security, a security barrier or a privilege
+  // hides from the current user. Set by optimize_bound_query().
   bool has_hidden_rows = false;
+  // Set by bind_query() for each scan of a partitioned table.
+  std::shared_ptr<const PartitionChoice> partition_choice;
+  bool is_in_security_barrier_view = false;
   // The scans of the partitions of one table reference have the same id, and this is their number.
   uint32_t reference_id = 0;
   uint32_t reference_scan_count = 1;

@@ -52,29 +52,38 @@ Bitmapset* prune_partitions(Relation table, PartitionDesc partitions, List* rest
   return prune_append_rel_partitions(&relation);
 }
 
-// Without `planned_oids`, locks the partitions that the active snapshot has. Otherwise keeps only
-// those in `planned_oids`, even if they are being detached. C-style code.
+struct PlannedPartitions {
+  OidSet oids;
+  std::vector<Oid> pruned_oids;
+};
+
+// Without `planned`, locks the partitions that the active snapshot has. Otherwise keeps only those
+// in planned->oids, even if they are being detached. C-style code.
 List* append_partitions(List* oids, Relation table, List* restrictions,
-                        const OidSet* planned_oids) {
+                        PlannedPartitions* planned) {
   check_stack_depth();
   oids = lappend_oid(oids, RelationGetRelid(table));
   if (table->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) return oids;
-  const PartitionDesc partitions = RelationGetPartitionDesc(table, planned_oids == nullptr);
-  if (planned_oids == nullptr) {
+  const PartitionDesc partitions = RelationGetPartitionDesc(table, planned == nullptr);
+  if (planned == nullptr) {
     call_cpp(
         [&] { record_member_list(table->rd_id, std::span(partitions->oids, partitions->nparts)); });
   }
   const Bitmapset* indexes = prune_partitions(table, partitions, restrictions);
+  call_cpp([&] {
+    for (int index = 0; planned != nullptr && index < partitions->nparts; ++index) {
+      if (!bms_is_member(index, indexes)) planned->pruned_oids.push_back(partitions->oids[index]);
+    }
+  });
   for (int index = -1; (index = bms_next_member(indexes, index)) >= 0;) {
-    if (planned_oids != nullptr && !planned_oids->contains(partitions->oids[index])) continue;
+    if (planned != nullptr && !planned->oids.contains(partitions->oids[index])) continue;
     // It may have been detached concurrently and dropped.
     Relation partition = try_table_open(partitions->oids[index], AccessShareLock);
     if (partition == nullptr) continue;
     const bool is_partitioned = partition->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
     oids = append_partitions(
         oids, partition,
-        is_partitioned ? map_partition_varattnos(restrictions, 1, partition, table) : NIL,
-        planned_oids);
+        is_partitioned ? map_partition_varattnos(restrictions, 1, partition, table) : NIL, planned);
     table_close(partition, NoLock);
   }
   return oids;
@@ -102,10 +111,13 @@ List* lock_matching_members(Relation table, List* restrictions) {
   }
 }
 
-List* prune_planned_partitions(Relation table, List* restrictions, List* planned_oids) {
-  OidSet oids(list_length(planned_oids));
-  foreach_oid(oid, planned_oids) oids.insert(oid);
-  return call_postgres([&] { return append_partitions(NIL, table, restrictions, &oids); });
+List* prune_planned_partitions(Relation table, List* restrictions, List* planned_oids,
+                               std::vector<Oid>& pruned_oids) {
+  PlannedPartitions planned{OidSet(list_length(planned_oids))};
+  foreach_oid(oid, planned_oids) planned.oids.insert(oid);
+  List* oids = call_postgres([&] { return append_partitions(NIL, table, restrictions, &planned); });
+  pruned_oids = std::move(planned.pruned_oids);
+  return oids;
 }
 
 List* find_partition_list(List* partition_lists, Oid table_oid) {

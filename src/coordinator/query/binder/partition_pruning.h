@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "coordinator/query/analysis/postgres_tree.h"
 
 extern "C" {
@@ -16,8 +18,10 @@ namespace mpp {
 List* lock_matching_members(Relation table, List* restrictions);
 
 // The same for the execution of a plan that has locked `planned_oids`: returns a subset of those.
-// `table` is partitioned. Throws PostgresError.
-List* prune_planned_partitions(Relation table, List* restrictions, List* planned_oids);
+// `table` is partitioned. Sets `pruned_oids` to the partitions that `restrictions` exclude, without
+// their descendants. Throws PostgresError.
+List* prune_planned_partitions(Relation table, List* restrictions, List* planned_oids,
+                               std::vector<Oid>& pruned_oids);
 
 // Returns the list of `table_oid` in QueryAnalysis::partition_lists, or NIL.
 List* find_partition_list(List* partition_lists, Oid table_oid);

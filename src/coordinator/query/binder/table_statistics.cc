@@ -11,6 +11,7 @@
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/derived/catalog/storage_table.h"
 #include "coordinator/query/binder/plan_builder.h"
+#include "coordinator/query/binder/snapshot_constraints.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
 
@@ -144,8 +145,9 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, Sna
   // An old snapshot can see the transaction's own row beside a deleted one with the same key.
   // A past snapshot can have NULLs in a column that is now NOT NULL.
   const bool are_keys_unique =
-      !is_reading_past() &&
-      (!IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny()));
+      !descriptor->schema.unique_keys.empty() && !is_reading_past() &&
+      (!IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny())) &&
+      do_constraints_hold(RelationGetRelid(relation), snapshot);
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
     if (are_keys_unique && std::ranges::all_of(key.columns, [&](ColumnNumber column) {
           return TupleDescCompactAttr(relation->rd_att, column - 1)->attnullability ==

@@ -33,32 +33,6 @@ absl::flat_hash_set<Oid> collect_past_members(Oid table_oid, const RetainedSnaps
   return member_oids;
 }
 
-// Returns the table and the descendants that it has in `snapshot`, without pending detachments.
-std::vector<Oid> list_visible_members(Oid table_oid, Snapshot snapshot) {
-  const OpenRelation catalog(InheritsRelationId);
-  std::vector<Oid> member_oids = {table_oid};
-  absl::flat_hash_set<Oid> known_oids;
-  call_postgres([&] {
-    for (size_t index = 0; index < member_oids.size(); ++index) {
-      if (get_rel_relispartition(member_oids[index]) &&
-          get_rel_relkind(member_oids[index]) != RELKIND_PARTITIONED_TABLE)
-        continue;
-      ScanKeyData key;
-      ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
-                  ObjectIdGetDatum(member_oids[index]));
-      SysScanDesc scan =
-          systable_beginscan(catalog.get(), InheritsParentIndexId, true, snapshot, 1, &key);
-      while (HeapTuple tuple = systable_getnext(scan)) {
-        const auto* link = static_cast<Form_pg_inherits>(GETSTRUCT(tuple));
-        if (!link->inhdetachpending && known_oids.insert(link->inhrelid).second)
-          member_oids.push_back(link->inhrelid);
-      }
-      systable_endscan(scan);
-    }
-  });
-  return member_oids;
-}
-
 // Returns false for a partitioned table, and for another session's temporary table.
 bool may_have_readable_rows(Oid member_oid) {
   return call_postgres([&] {
@@ -150,6 +124,31 @@ void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past
 List* list_table_members(Oid table_oid) {
   const OpenRelation table(table_oid);
   return call_postgres([&] { return find_all_inheritors(table_oid, AccessShareLock, nullptr); });
+}
+
+std::vector<Oid> list_visible_members(Oid table_oid, Snapshot snapshot) {
+  const OpenRelation catalog(InheritsRelationId);
+  std::vector<Oid> member_oids = {table_oid};
+  absl::flat_hash_set<Oid> known_oids;
+  call_postgres([&] {
+    for (size_t index = 0; index < member_oids.size(); ++index) {
+      if (get_rel_relispartition(member_oids[index]) &&
+          get_rel_relkind(member_oids[index]) != RELKIND_PARTITIONED_TABLE)
+        continue;
+      ScanKeyData key;
+      ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
+                  ObjectIdGetDatum(member_oids[index]));
+      SysScanDesc scan =
+          systable_beginscan(catalog.get(), InheritsParentIndexId, true, snapshot, 1, &key);
+      while (HeapTuple tuple = systable_getnext(scan)) {
+        const auto* link = static_cast<Form_pg_inherits>(GETSTRUCT(tuple));
+        if (!link->inhdetachpending && known_oids.insert(link->inhrelid).second)
+          member_oids.push_back(link->inhrelid);
+      }
+      systable_endscan(scan);
+    }
+  });
+  return member_oids;
 }
 
 List* list_planned_members(Oid table_oid, const List* range_table) {

@@ -16,6 +16,9 @@ List* list_table_members(Oid table_oid);
 // The same, without those that a plan's `range_table` lacks because they were attached later.
 List* list_planned_members(Oid table_oid, const List* range_table);
 
+// Returns the table and the descendants that it has in `snapshot`, without pending detachments.
+std::vector<Oid> list_visible_members(Oid table_oid, Snapshot snapshot);
+
 // Returns a member that has or computes rows outside the data nodes, or InvalidOid.
 Oid find_local_member(const List* member_oids);
 // Returns false for a partitioned table without a leaf partition.

@@ -140,19 +140,7 @@ std::optional<Error> ScanPlanner::prepare_plan() {
     bound_ = bind_plan();
   }
   add_locator_filter();
-  try {
-    optimize_plan();
-  } catch (const PostgresError&) {
-    throw;
-  } catch (const Error& error) {
-    // A partition has been attached since the catalog found a view usable.
-    if (error.get_info().sqlstate != sqlstate::kSnapshotTooOld || !options_.may_read_derived_tables)
-      throw;
-    avoids_derived_tables_ = true;
-    bound_ = bind_plan();
-    add_locator_filter();
-    optimize_plan();
-  }
+  optimize_plan();
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
   }

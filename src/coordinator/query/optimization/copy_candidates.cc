@@ -2,7 +2,6 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/derived/activity/derived_activity.h"
-#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "execution/scan/partitioned_tables.h"
 #include "postgres/postgres_objects.h"
@@ -75,17 +74,6 @@ std::vector<ScanOperator> make_change_scans(const DerivedTable& table, const Der
   return scans;
 }
 
-// Returns nullopt if a partition has been attached since the catalog found `table` usable.
-std::optional<DerivedSource> find_current_source(const DerivedTable& table) {
-  const DerivedSource& recorded = table.sources.front();
-  if (recorded.members.size() == 1 && recorded.members.front().table_oid == recorded.table_oid)
-    return recorded;
-  SourceInspection current = inspect_source(recorded.table_oid);
-  if (current.unsupported_reason || find_missing_history(recorded, current.source, table.base))
-    return std::nullopt;
-  return std::move(current.source);
-}
-
 }  // namespace
 
 std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound) {
@@ -93,15 +81,15 @@ std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, 
     bound.derived_tables.record_rejection(table.object_oid, reason);
     return std::nullopt;
   };
-  const std::optional<DerivedSource> source = find_current_source(table);
-  if (!source || source->members.empty()) return reject_copy("the partitions have changed");
+  const DerivedSource& source = table.sources.front();
+  if (source.members.empty()) return reject_copy("the table has no partition");
   CopyCandidate copy{.id = table.object_oid,
                      .key_column_count = table.copy.key_column_count,
                      .pending_row_count = static_cast<double>(
                          get_derived_activity(table.object_oid).pending_row_count.value_or(0))};
   for (uint32_t index = 0; index < bound.tables.size(); ++index) {
     const BoundTable& scanned = bound.tables[index];
-    if (scanned.named_oid != source->table_oid || scanned.versions != bound.copied_versions)
+    if (scanned.named_oid != source.table_oid || scanned.versions != bound.copied_versions)
       continue;
     if (scanned.has_hidden_rows) return reject_copy("the table is behind a security barrier");
     copy.sources[index] = {list_member_columns(table, scanned.relation_oid), scanned.reference_id,
@@ -109,7 +97,7 @@ std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, 
   }
   if (copy.sources.empty()) return reject_copy("the query reads past rows");
 
-  copy.change_scans = make_change_scans(table, *source, bound);
+  copy.change_scans = make_change_scans(table, source, bound);
   if (std::ranges::adjacent_find(copy.change_scans, std::not_equal_to(),
                                  &ScanOperator::is_replicated) != copy.change_scans.end()) {
     return reject_copy("only some partitions are replicated");
@@ -124,8 +112,8 @@ std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, 
   for (const ColumnNumber number : table.copy.identity_columns) {
     copy.identity_indexes.push_back(std::ranges::find(numbers, number) - numbers.begin());
   }
-  for (const SourceMember& member : source->members) {
-    if (member.table_oid != source->table_oid)
+  for (const SourceMember& member : source.members) {
+    if (member.table_oid != source.table_oid)
       copy.source_row_count += estimate_table_rows(OpenRelation(member.table_oid, NoLock).get());
   }
   return copy;

@@ -7,6 +7,7 @@
 #include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/copy_candidates.h"
+#include "coordinator/query/optimization/statement_sources.h"
 #include "coordinator/query/optimization/view_candidates.h"
 #include "coordinator/query/query_settings.h"
 #include "planner/driver/optimizer.h"
@@ -22,14 +23,23 @@ void list_derived_candidates(BoundQuery& bound, Snapshot snapshot, const Optimiz
   for (const BoundTable& table : bound.tables) {
     if (table.versions == bound.copied_versions) append_unique(source_oids, table.named_oid);
   }
-  const DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
+  DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
   for (const UnusableDerivedTable& table : tables.rejected) {
     bound.derived_tables.record_rejection(table.object_oid, table.reason);
   }
+  StatementSources sources(bound, snapshot);
+  std::vector<DerivedTable> usable_tables;
+  for (DerivedTable& table : tables.usable) {
+    if (sources.try_update_members(table)) {
+      usable_tables.push_back(std::move(table));
+    } else {
+      bound.derived_tables.record_rejection(table.object_oid, "the partitions have changed");
+    }
+  }
   candidates.is_forced = is_view_rewrite_forced();
   if (bound.copied_versions.is_current())
-    add_view_candidates(tables.usable, options, {bound, snapshot, infos, candidates});
-  for (const DerivedTable& table : tables.usable) {
+    add_view_candidates(usable_tables, options, {bound, snapshot, infos, candidates});
+  for (const DerivedTable& table : usable_tables) {
     if (table.kind != DerivedKind::kCopy) continue;
     if (auto copy = describe_copy_candidate(table, bound))
       candidates.copies.push_back(std::move(*copy));

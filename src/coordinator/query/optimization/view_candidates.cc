@@ -1,19 +1,16 @@
 #include "coordinator/query/optimization/view_candidates.h"
 
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/query/analysis/view_dependence.h"
+#include "coordinator/query/binder/snapshot_constraints.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "planner/derived/matching/view_pattern.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/attmap.h"
-#include "access/genam.h"
-#include "access/relscan.h"
-#include "access/table.h"
-#include "access/tableam.h"
-#include "catalog/pg_constraint.h"
-#include "utils/fmgroids.h"
 }
 
 namespace mpp {
@@ -48,21 +45,22 @@ std::vector<Oid> list_dimensions(const ViewPattern& view, const BoundQuery& boun
   return dimension_oids;
 }
 
-// C-style code. A snapshot that does not see a constraint may see rows that violate it.
-bool are_constraints_visible(Oid table_oid, Snapshot snapshot) {
-  Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
-  ScanKeyData key;
-  ScanKeyInit(&key, Anum_pg_constraint_conrelid, BTEqualStrategyNumber, F_OIDEQ,
-              ObjectIdGetDatum(table_oid));
-  SysScanDesc scan =
-      systable_beginscan(catalog, ConstraintRelidTypidNameIndexId, true, nullptr, 1, &key);
-  bool is_visible = true;
-  while (is_visible && systable_getnext(scan) != nullptr) {
-    is_visible = table_tuple_satisfies_snapshot(catalog, scan->slot, snapshot);
-  }
-  systable_endscan(scan);
-  table_close(catalog, AccessShareLock);
-  return is_visible;
+// A view's definition relies on the constraints of the named table. A partition that was attached
+// after the snapshot may have violated them.
+bool do_reference_constraints_hold(const BoundTable& table, Snapshot snapshot) {
+  const auto holds = [&](Oid oid) { return do_constraints_hold(oid, snapshot); };
+  if (!holds(table.named_oid)) return false;
+  // describe_new_tables() has reduced table.partition_oids to a sample.
+  if (table.partition_choice && !table.partition_oids.empty())
+    return std::ranges::all_of(table.partition_choice->scanned_oids, holds);
+  return table.relation_oid == table.named_oid || holds(table.relation_oid);
+}
+
+// The counts and statistics of a view's rows tell about all its columns, not only the query's.
+bool can_read_sources(const DerivedTable& view) {
+  return std::ranges::all_of(view.sources, [](const DerivedSource& source) {
+    return call_postgres([&] { return can_read_all_rows(source.table_oid); });
+  });
 }
 
 std::shared_ptr<const ViewPattern> get_view_pattern(Oid view_oid) {
@@ -101,8 +99,12 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
   describe_new_tables(bound, snapshot, infos);
   const uint64_t pending_count =
       get_derived_activity(view.object_oid).pending_row_count.value_or(0);
+  const bool has_hidden_values = !can_read_sources(view);
   for (uint32_t index = input.tables.size(); index < infos.size(); ++index) {
-    const BoundTable& table = bound.tables[index];
+    BoundTable& table = bound.tables[index];
+    table.has_hidden_rows |= has_hidden_values;
+    if (has_hidden_values && table.relation_oid == view.storage_oid)
+      infos[index].column_statistics.clear();
     if (table.versions.from_snapshot) {
       const uint64_t row_count = contains(dimension_oids, table.named_oid) ? 0 : pending_count;
       infos[index].row_count = std::max(static_cast<double>(row_count), kMinPendingRowCount);
@@ -116,15 +118,16 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
 }  // namespace
 
 ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot) {
-  if (table.has_hidden_rows ||
-      !call_postgres([&] { return are_constraints_visible(table.named_oid, snapshot); })) {
-    return {};
-  }
+  if (table.has_hidden_rows || table.is_in_security_barrier_view) return {};
+  if (!do_reference_constraints_hold(table, snapshot)) return {};
   ScannedRelation relation{.relation_id = table.named_oid,
                            .is_partition = table.relation_oid != table.named_oid};
   const OpenRelation parent(table.named_oid, NoLock);
   TupleDesc columns = parent->rd_att;
-  for (ColumnNumber number = 1; number <= columns->natts; ++number) {
+  // An inheritance child need not have its parent's constraints.
+  const bool may_have_children =
+      parent->rd_rel->relhassubclass && parent->rd_rel->relkind != RELKIND_PARTITIONED_TABLE;
+  for (ColumnNumber number = 1; !may_have_children && number <= columns->natts; ++number) {
     if (TupleDescCompactAttr(columns, number - 1)->attnullability == ATTNULLABLE_VALID) {
       relation.not_null_columns.push_back(number);
     }
@@ -147,6 +150,10 @@ void add_view_candidates(std::span<const DerivedTable> tables, const OptimizerOp
         table.object_oid, options.avoids_views ? "a deleted row may have been a minimum or maximum"
                                                : "no aggregation is directly above its tables");
     if (options.avoids_views) continue;
+    if (std::optional<std::string> reason = find_redefined_zone_reason(table.object_oid)) {
+      context.bound.derived_tables.record_rejection(table.object_oid, std::move(*reason));
+      continue;
+    }
     try {
       context.candidates.views.push_back({table.object_oid, get_view_pattern(table.object_oid),
                                           std::bind_front(bind_view_rows, table, context)});

@@ -7,6 +7,7 @@ extern "C" {
 #include "access/sysattr.h"
 #include "access/table.h"
 #include "parser/parse_relation.h"
+#include "parser/parsetree.h"
 #include "rewrite/prs2lock.h"
 #include "rewrite/rewriteHandler.h"
 #include "utils/acl.h"
@@ -17,10 +18,12 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// PostgreSQL refuses writes and row locks, and the scan of a view that is not populated.
-bool needs_expansion(const RangeTblEntry& entry) {
+// PostgreSQL refuses writes and row locks, and the scan of a view that is not populated. The lock
+// mode proves no row lock: FOR UPDATE also gives it to the entries whose rows it does not lock.
+bool needs_expansion(Query& query, const RangeTblEntry& entry, int index) {
   return entry.rtekind == RTE_RELATION && entry.relkind == RELKIND_MATVIEW &&
-         entry.rellockmode == AccessShareLock && call_cpp([&] {
+         index != query.resultRelation && get_parse_rowmark(&query, index) == nullptr &&
+         call_cpp([&] {
            return is_derived_table(entry.relid) &&
                   RelationIsPopulated(OpenRelation(entry.relid).get());
          });
@@ -51,9 +54,9 @@ bool reads_system_column(const Query& query, RangeTblEntry& entry) {
   return first_member >= 0 && first_member + FirstLowInvalidHeapAttributeNumber < 0;
 }
 
-void expand_if_incremental(const Query& query, RangeTblEntry& entry,
+void expand_if_incremental(Query& query, RangeTblEntry& entry, int index,
                            ViewDependencies& dependencies) {
-  if (!needs_expansion(entry)) return;
+  if (!needs_expansion(query, entry, index)) return;
   Relation view = table_open(entry.relid, AccessShareLock);
   if (entry.tablesample != nullptr || reads_system_column(query, entry)) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
@@ -68,8 +71,8 @@ bool expand_views(Node* node, void* context) {
   if (node == nullptr) return false;
   if (!IsA(node, Query)) return expression_tree_walker_impl(node, expand_views, context);
   auto* query = as<Query>(node);
-  foreach_node(RangeTblEntry, entry, query->rtable)
-      expand_if_incremental(*query, *entry, *as<ViewDependencies>(context));
+  foreach_node(RangeTblEntry, entry, query->rtable) expand_if_incremental(
+      *query, *entry, foreach_current_index(entry) + 1, *as<ViewDependencies>(context));
   return query_tree_walker_impl(query, expand_views, context, 0);
 }
 
@@ -81,8 +84,9 @@ ViewDependencies expand_incremental_views(Query* statement) {
   return dependencies;
 }
 
-void refuse_unexpanded_view(const RangeTblEntry& entry) {
-  if (!needs_expansion(entry)) return;
+void refuse_unexpanded_view(Query& query, int index) {
+  const RangeTblEntry& entry = *rt_fetch(index, query.rtable);
+  if (!needs_expansion(query, entry, index)) return;
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
           errmsg("incremental view \"%s\" cannot be read by this inlined function",
                  entry.eref->aliasname));

@@ -14,6 +14,7 @@ struct ViewDependencies {
 ViewDependencies expand_incremental_views(Query* statement);
 
 // Raises an error if PostgreSQL is about to plan a read of an incremental view's own, empty table.
-void refuse_unexpanded_view(const RangeTblEntry& entry);
+// `index` is that of the range table entry.
+void refuse_unexpanded_view(Query& query, int index);
 
 }  // namespace mpp

@@ -196,7 +196,7 @@ SignedRows append_signed_rows(QueryPlan& plan, std::vector<SignedRows> terms) {
 
 SignedRows merge_signed_rows(QueryPlan& plan, const ViewDefinition& view, SignedRows rows) {
   AggregateOperator grouping;
-  std::vector<Expression> nonzero_tests;
+  std::vector<Expression> content_tests;
   for (size_t index = 0; index < view.columns.size(); ++index) {
     const StoredColumn& column = view.columns[index];
     if (column.role == StoredRole::kKey) {
@@ -211,11 +211,13 @@ SignedRows merge_signed_rows(QueryPlan& plan, const ViewDefinition& view, Signed
                                                        : AggregateFunction::kSum,
          .argument = std::exchange(rows.columns[index], total),
          .collation = column.collation});
-    if (!column.is_extreme()) nonzero_tests.push_back(make_is_nonzero(make_column(plan, total)));
+    // An update from NULL to a value adds an extreme, although its counts may cancel.
+    content_tests.push_back(column.is_extreme() ? make_not(make_is_null(make_column(plan, total)))
+                                                : make_is_nonzero(make_column(plan, total)));
   }
   rows.node =
       add_filter(make_node(std::move(grouping), std::move(rows.node)),
-                 {make_operation(ExpressionKind::kOr, kBoolType, std::move(nonzero_tests))});
+                 {make_operation(ExpressionKind::kOr, kBoolType, std::move(content_tests))});
   return rows;
 }
 

@@ -59,7 +59,7 @@ SignedRows net_changes(QueryPlan& plan, SignedRows changes);
 // UNION ALL. Precondition: `terms` is not empty.
 SignedRows append_signed_rows(QueryPlan& plan, std::vector<SignedRows> terms);
 
-// Returns one row per group, except for groups whose counts and sums are all 0.
+// Returns one row per group, unless its counts and sums are all 0 and its extremes all NULL.
 SignedRows merge_signed_rows(QueryPlan& plan, const ViewDefinition& view, SignedRows rows);
 
 }  // namespace mpp

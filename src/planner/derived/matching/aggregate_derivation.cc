@@ -13,6 +13,9 @@ namespace {
 using enum AggregateFunction;
 using Filters = std::vector<Expression>;
 
+// Each branch of a CASE repeats the conditions of all earlier ones, which takes quadratic time.
+constexpr size_t kMaxTermFilterCount = 100;
+
 // Precondition: has_fixed_scale(value).
 bool can_be_nan(const Expression& value) {
   return value.type.id == TypeId::kNumeric && value.kind != ExpressionKind::kConstant &&
@@ -37,6 +40,7 @@ class AggregateDerivation {
   // The branches of a CASE or COALESCE get terms of their own, because their scales may differ.
   bool append_terms(AggregateFunction function, const Expression& value, Filters filters,
                     std::vector<SignedTerm>& terms) const {
+    if (filters.size() > kMaxTermFilterCount) return false;
     if (value.kind == ExpressionKind::kConstant && is_null(value.value)) return true;
     std::optional<SignedTerm> term =
         function == kCount ? derive_count(value, filters) : derive_sum(value, filters);
@@ -213,11 +217,9 @@ class AggregateDerivation {
 
 std::optional<DerivedAggregate> derive_aggregate(const ViewMapping& mapping,
                                                  const BlockAggregate& aggregate) {
-  BlockAggregate converted{aggregate.function};
+  BlockAggregate converted = aggregate;
   if (aggregate.argument) converted.argument = mapping.convert_to_pattern(*aggregate.argument);
-  for (const Expression& filter : aggregate.filters) {
-    converted.filters.push_back(mapping.convert_to_pattern(filter));
-  }
+  for (Expression& filter : converted.filters) filter = mapping.convert_to_pattern(filter);
   const AggregateDerivation derivation(mapping);
   DerivedAggregate derived;
   if (aggregate.function == kCountRows) {

@@ -6,6 +6,14 @@
 namespace mpp {
 namespace {
 
+// A comparison with a view is one unit of effort, and a substitution has these per scan and in
+// addition. The number of ways to split a range into periods is exponential in that of the views.
+constexpr size_t kScanEffort = 10;
+constexpr size_t kSubstitutionEffort = 50;
+// Beyond the first limit, partial periods read the tables. Beyond the second, all aggregations do.
+constexpr size_t kMaxPeriodEffort = 20'000;
+constexpr size_t kMaxEffort = 100'000;
+
 struct Alternative {
   double cost = 0;
   PlanNode node;
@@ -22,12 +30,15 @@ double add_cost_margin(double view_cost) {
 class ViewMatcher {
  public:
   ViewMatcher(QueryPlan& plan, OptimizerInput& input, const DerivedCandidates& candidates,
-              DerivedTableReport& report)
-      : plan_(plan), input_(input), candidates_(candidates), report_(report) {}
+              DerivedTableReport& report, size_t& effort, size_t max_effort)
+      : plan_(plan),
+        input_(input),
+        candidates_(candidates),
+        report_(report),
+        effort_(effort),
+        max_effort_(max_effort) {}
 
   bool rewrite_tree(PlanNode& node) {
-    const auto* filter = get_operator<FilterOperator>(node);
-    if (filter != nullptr && filter->is_barrier) return false;
     bool is_changed = false;
     for (PlanNode& child : node.children) is_changed |= rewrite_tree(child);
     if (get_operator<AggregateOperator>(node) == nullptr) return is_changed;
@@ -57,6 +68,10 @@ class ViewMatcher {
 
   std::optional<Alternative> plan_alternative(const PlanNode& node, const QueryBlock& block,
                                               const ViewCandidate& view) {
+    if (++effort_ > max_effort_) {
+      report_.record_rejection(view.id, "the query has too many ways to read views");
+      return std::nullopt;
+    }
     std::string_view reason;
     std::optional<ViewMatch> match =
         match_block(plan_, block, *view.pattern, input_.tables, candidates_.relations, reason);
@@ -66,10 +81,14 @@ class ViewMatcher {
     Alternative alternative{.view_ids = {view.id}};
     // EXPLAIN gives the reasons for the whole range, not those for a part of it.
     DerivedTableReport period_report;
-    ViewMatcher period_matcher(plan_, input_, candidates_, period_report);
+    ViewMatcher period_matcher(plan_, input_, candidates_, period_report, effort_,
+                               kMaxPeriodEffort);
+    const size_t scan_count = input_.tables.size();
+    SignedRows rows = view.bind_rows(plan_, input_);
+    effort_ += kSubstitutionEffort + kScanEffort * (input_.tables.size() - scan_count);
     alternative.node =
         substitute_view(plan_, std::get<AggregateOperator>(node.operation), block,
-                        std::move(*match), view.bind_rows(plan_, input_), [&](PlanNode& period) {
+                        std::move(*match), std::move(rows), [&](PlanNode& period) {
                           period_matcher.rewrite_aggregation(period, alternative.view_ids);
                         });
     alternative.cost = estimate_logical_cost(plan_, input_, alternative.node);
@@ -80,6 +99,8 @@ class ViewMatcher {
   OptimizerInput& input_;
   const DerivedCandidates& candidates_;
   DerivedTableReport& report_;
+  size_t& effort_;
+  const size_t max_effort_;
 };
 
 }  // namespace
@@ -87,7 +108,8 @@ class ViewMatcher {
 bool match_views(QueryPlan& plan, PlanNode& root, OptimizerInput& input,
                  const DerivedCandidates& candidates, DerivedTableReport& report) {
   return !candidates.views.empty() &&
-         ViewMatcher(plan, input, candidates, report).rewrite_tree(root);
+         ViewMatcher(plan, input, candidates, report, report.matching_effort, kMaxEffort)
+             .rewrite_tree(root);
 }
 
 }  // namespace mpp

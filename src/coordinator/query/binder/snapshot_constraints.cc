@@ -1,0 +1,39 @@
+#include "coordinator/query/binder/snapshot_constraints.h"
+
+extern "C" {
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/relscan.h"
+#include "access/table.h"
+#include "access/tableam.h"
+#include "access/xact.h"
+#include "catalog/pg_constraint.h"
+#include "utils/fmgroids.h"
+}
+
+namespace mpp {
+
+// A constraint is validated with the latest snapshot. A transaction with an older one sees its own
+// constraint nevertheless.
+bool do_constraints_hold(Oid relation_oid, Snapshot snapshot) {
+  if (snapshot == InvalidSnapshot) return true;
+  return call_postgres([&] {
+    Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
+    ScanKeyData key;
+    ScanKeyInit(&key, Anum_pg_constraint_conrelid, BTEqualStrategyNumber, F_OIDEQ,
+                ObjectIdGetDatum(relation_oid));
+    SysScanDesc scan =
+        systable_beginscan(catalog, ConstraintRelidTypidNameIndexId, true, nullptr, 1, &key);
+    bool do_all_hold = true;
+    for (HeapTuple row = nullptr; do_all_hold && (row = systable_getnext(scan)) != nullptr;) {
+      const bool is_own = TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(row->t_data));
+      do_all_hold = !(is_own && IsolationUsesXactSnapshot()) &&
+                    table_tuple_satisfies_snapshot(catalog, scan->slot, snapshot);
+    }
+    systable_endscan(scan);
+    table_close(catalog, AccessShareLock);
+    return do_all_hold;
+  });
+}
+
+}  // namespace mpp

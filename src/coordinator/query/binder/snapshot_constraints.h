@@ -1,0 +1,11 @@
+#pragma once
+
+#include "coordinator/query/binder/bound_query.h"
+
+namespace mpp {
+
+// Returns whether the rows that `snapshot` sees satisfy the constraints that the relation has now.
+// That says nothing about its partitions or inheritance children. Throws PostgresError.
+bool do_constraints_hold(Oid relation_oid, Snapshot snapshot);
+
+}  // namespace mpp
