@@ -78,6 +78,8 @@ def test_independent_definition_stores_rows(views, definition):
 
 @pytest.mark.parametrize("key", UTC_KEYS)
 def test_session_that_redefines_utc(views, key):
+    # A prepared statement of PostgreSQL keeps the constants that it has folded in another zone.
+    views.reference.prepare_threshold = None
     views.execute("SET TimeZone = 'UTC+3'")
     query = create_counts(views, key)
     for statement in ("SELECT", "SELECT mpp.advance_view('v')", "REFRESH MATERIALIZED VIEW v"):
