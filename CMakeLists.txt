@@ -94,7 +94,7 @@ target_include_directories(mpp_common SYSTEM PUBLIC ${ASIO_INCLUDE_DIRECTORY}
 add_layer(network STATIC mpp_common OpenSSL::SSL)
 add_layer(transaction STATIC mpp_common)
 add_layer(storage STATIC mpp_transaction roaring::roaring OpenSSL::Crypto)
-add_layer(execution STATIC mpp_storage mpp_network re2::re2 ICU::uc nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
+add_layer(execution STATIC mpp_storage mpp_network re2::re2 ICU::uc ${CMAKE_DL_LIBS})
 add_layer(planner STATIC mpp_execution)
 add_layer(engine STATIC mpp_planner)
 
@@ -115,7 +115,8 @@ target_link_libraries(pg_mpp PRIVATE ${server_layers})
 set_target_properties(pg_mpp PROPERTIES PREFIX "")
 
 # A session loads this module, and Arrow's libraries with it, at its first Parquet or compressed file.
-add_layer(formats MODULE Parquet::parquet_shared PkgConfig::THRIFT ICU::uc fmt::fmt absl::strings absl::time)
+add_layer(formats MODULE Parquet::parquet_shared PkgConfig::THRIFT ICU::uc nlohmann_json::nlohmann_json
+          fmt::fmt absl::strings absl::time)
 target_include_directories(mpp_formats PRIVATE src)
 target_link_options(mpp_formats PRIVATE LINKER:--as-needed)
 set_target_properties(mpp_formats PROPERTIES PREFIX "" OUTPUT_NAME pg_mpp_arrow)

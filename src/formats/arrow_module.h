@@ -20,12 +20,18 @@ class InputStream {
   virtual size_t read_bytes(char* buffer, size_t capacity) = 0;
 };
 
-// Bounds the memory that Arrow allocates for one reader.
+// Bounds the memory that Arrow allocates for one reader, and each string that the reader appends
+// to.
 struct MemoryLimit {
   size_t max_bytes = 0;
   // Called with the allocated bytes whenever they change.
   std::function<void(size_t)> report_usage;
 };
+
+inline std::string describe_exceeded_limit(size_t max_bytes) {
+  return "decoding needs more than " + std::to_string(max_bytes) +
+         " bytes, the limit that follows from mpp.memory_limit";
+}
 
 // One column of a batch in Arrow's layout. It is valid until the next batch is read.
 struct ColumnView {

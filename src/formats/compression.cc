@@ -1,6 +1,7 @@
 #include "formats/compression.h"
 
 #include <arrow/util/compression.h>
+#include <zstd.h>
 
 #include "formats/arrow_status.h"
 
@@ -60,11 +61,13 @@ std::unique_ptr<InputStream> decompress_stream(std::unique_ptr<InputStream> inpu
 }
 
 std::string compress_bytes(std::string_view bytes, Compression compression) {
-  // The default of the gzip program. Arrow's is 9.
-  constexpr int kGzipLevel = 6;
-  const int level =
-      compression == Compression::kGzip ? kGzipLevel : arrow::util::kUseDefaultCompressionLevel;
-  const auto codec = arrow::util::Codec::Create(get_codec_type(compression), level);
+  // The defaults of the gzip and zstd programs. Arrow's are level 9, and no checksum.
+  const arrow::util::CodecOptions gzip_options(/*compression_level=*/6);
+  arrow::util::ZstdCodecOptions zstd_options;
+  zstd_options.compression_context_params = {{ZSTD_c_checksumFlag, 1}};
+  const arrow::util::CodecOptions* options = &zstd_options;
+  if (compression == Compression::kGzip) options = &gzip_options;
+  const auto codec = arrow::util::Codec::Create(get_codec_type(compression), *options);
   PARQUET_THROW_NOT_OK(codec.status());
   const auto* input = reinterpret_cast<const uint8_t*>(bytes.data());
   std::string output((*codec)->MaxCompressedLen(std::ssize(bytes), input), '\0');

@@ -16,16 +16,30 @@ enum class FileFormat : uint8_t { kPostgres, kParquet, kJsonLines };
 
 enum class Compression : uint8_t { kNone, kGzip, kZstd, kSnappy };
 
-// The column types for which a Parquet or JSON value has another spelling than its default one.
-enum class TargetType : uint8_t { kOther, kBytea, kDouble, kInterval, kUuid, kJson };
+// The column types for which a Parquet or JSON value has another spelling than its default one,
+// or needs a certain type. kDate includes the timestamps. Those from kReal on, and a decimal_point
+// other than the default, need cluster version 7.
+enum class TargetType : uint8_t {
+  kOther,
+  kBytea,
+  kDouble,
+  kInterval,
+  kUuid,
+  kJson,
+  kReal,
+  kDate,
+  kTime
+};
 
 struct TargetColumn {
   std::string name;
   bool is_array = false;
-  // These two describe the elements of an array.
+  // These three describe the elements of an array.
   TargetType type = TargetType::kOther;
-  // The number of fractional digits that an integer or a constrained numeric type stores.
+  // The number of fractional digits that an integer, money or a constrained numeric type stores.
   std::optional<int> scale;
+  // That of money depends on lc_monetary.
+  std::string decimal_point = ".";
 };
 
 struct OutputColumn {

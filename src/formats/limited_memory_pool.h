@@ -25,13 +25,13 @@ class LimitedMemoryPool final : public arrow::ProxyMemoryPool {
     ProxyMemoryPool::Free(block, size, alignment);
     limit_.report_usage(bytes_allocated());
   }
+  [[nodiscard]] size_t get_max_bytes() const { return limit_.max_bytes; }
 
  private:
   [[nodiscard]] arrow::Status check_growth(int64_t byte_count) const {
     if (byte_count <= static_cast<int64_t>(limit_.max_bytes) - bytes_allocated())
       return arrow::Status::OK();
-    return arrow::Status::OutOfMemory("decoding needs more than ", limit_.max_bytes,
-                                      " bytes, the limit that follows from mpp.memory_limit");
+    return arrow::Status::OutOfMemory(describe_exceeded_limit(limit_.max_bytes));
   }
   [[nodiscard]] arrow::Status report_usage(arrow::Status status) const {
     limit_.report_usage(bytes_allocated());

@@ -1,6 +1,5 @@
 #include "formats/parquet_reader.h"
 
-#include <absl/strings/match.h>
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
@@ -10,8 +9,11 @@
 #include <algorithm>
 
 #include "formats/arrow_status.h"
+#include "formats/column_names.h"
+#include "formats/int96_rounding.h"
 #include "formats/limited_memory_pool.h"
 #include "formats/packed_row_group.h"
+#include "formats/schema_depth.h"
 #include "formats/value_formatter.h"
 
 namespace mpp {
@@ -44,11 +46,19 @@ struct RowRange {
 struct Column {
   TargetColumn target;
   std::string field_name;
+  SourceType source;
   bool has_int96 = false;
 };
 
-ColumnView describe_type(const arrow::DataType& type, bool has_int96) {
+struct BatchReaders {
+  std::unique_ptr<arrow::RecordBatchReader> all_columns;
+  // The columns with INT96 again, in nanoseconds; null if there is none.
+  std::unique_ptr<arrow::RecordBatchReader> int96_columns;
+};
+
+ColumnView describe_type(const arrow::DataType& type, const Column& column) {
   using Kind = ColumnView::Kind;
+  if (column.source.meaning == SourceType::Meaning::kUnsupported) return {};
   const int byte_count = type.byte_width();
   if (arrow::is_signed_integer(type.id())) return {Kind::kInteger, byte_count};
   switch (type.id()) {
@@ -66,7 +76,7 @@ ColumnView describe_type(const arrow::DataType& type, bool has_int96) {
     case arrow::Type::TIMESTAMP: {
       const auto& timestamp = static_cast<const arrow::TimestampType&>(type);
       return {Kind::kTimestamp, byte_count, 3 * timestamp.unit(),
-              has_int96 || !timestamp.timezone().empty()};
+              column.has_int96 || !timestamp.timezone().empty()};
     }
     case arrow::Type::STRING:
       return {Kind::kString};
@@ -79,17 +89,18 @@ class ArrowRowGroupReader final : public RowGroupReader {
  public:
   // `rows` has the number of rows that precede the row group in its file, and that of its own.
   ArrowRowGroupReader(const std::string& path, const std::vector<Column>& columns,
-                      std::unique_ptr<arrow::RecordBatchReader> batches, RowRange rows)
+                      BatchReaders batches, RowRange rows, size_t max_text_bytes)
       : path_(path),
         columns_(columns),
         batches_(std::move(batches)),
+        max_text_bytes_(max_text_bytes),
         row_offset_(rows.offset),
         end_offset_(rows.offset + rows.count) {}
 
   uint32_t read_batch() override {
     if (!values_.empty()) row_offset_ += values_[0]->length();
     values_.clear();
-    const auto batch = get_result_value(batches_->Next(), path_);
+    const auto batch = get_result_value(batches_.all_columns->Next(), path_);
     const int64_t row_count = batch ? batch->num_rows() : 0;
     if (row_count == 0 ? row_offset_ != end_offset_ : row_offset_ + row_count > end_offset_) {
       throw_error(sqlstate::kBadCopyFileFormat,
@@ -98,18 +109,15 @@ class ArrowRowGroupReader final : public RowGroupReader {
     }
     if (row_count == 0) return 0;
     check_status(batch->Validate(), path_);
-    for (const Column& column : columns_) {
+    if (batches_.int96_columns) round_timestamps(*batch);
+    for (const Column& column : columns_)
       values_.push_back(batch->GetColumnByName(column.field_name));
-      // The codes of a damaged file can lie outside the dictionary.
-      if (values_.back()->type_id() == arrow::Type::DICTIONARY)
-        check_status(values_.back()->ValidateFull(), path_);
-    }
     return row_count;
   }
 
   [[nodiscard]] ColumnView get_view(size_t column_index) const override {
     const arrow::ArrayData& data = *values_[column_index]->data();
-    ColumnView view = describe_type(*data.type, columns_[column_index].has_int96);
+    ColumnView view = describe_type(*data.type, columns_[column_index]);
     if (view.kind == ColumnView::Kind::kOther || data.offset != 0) return {};
     if (data.GetNullCount() > 0) view.validity = data.GetValues<uint8_t>(0);
     view.values = data.GetValues<uint8_t>(1);
@@ -120,8 +128,8 @@ class ArrowRowGroupReader final : public RowGroupReader {
   bool append_value(size_t column_index, uint32_t row_index, std::string& output) const override {
     const Column& column = columns_[column_index];
     try {
-      return append_value_text(*values_[column_index], row_index, column.target, column.has_int96,
-                               output);
+      return append_value_text(*values_[column_index], row_index, column.source, column.target,
+                               max_text_bytes_, output);
     } catch (const Error& error) {
       throw_error(error.get_info().sqlstate, "file \"{}\", row {}, column \"{}\": {}", path_,
                   row_offset_ + row_index + 1, column.field_name, error.what());
@@ -141,9 +149,21 @@ class ArrowRowGroupReader final : public RowGroupReader {
   }
 
  private:
+  void round_timestamps(const arrow::RecordBatch& batch) {
+    const auto nanoseconds = get_result_value(batches_.int96_columns->Next(), path_);
+    bool is_rounded = nanoseconds && nanoseconds->Validate().ok();
+    for (int index = 0; is_rounded && index < nanoseconds->num_columns(); ++index) {
+      is_rounded =
+          round_int96_timestamps(*batch.GetColumnByName(nanoseconds->column_name(index))->data(),
+                                 *nanoseconds->column_data(index));
+    }
+    if (!is_rounded) check_status(arrow::Status::Invalid("an INT96 column is damaged"), path_);
+  }
+
   const std::string& path_;
   const std::vector<Column>& columns_;
-  const std::unique_ptr<arrow::RecordBatchReader> batches_;
+  const BatchReaders batches_;
+  const size_t max_text_bytes_;
   // The rows of the file before the current batch, and before the next row group.
   int64_t row_offset_;
   const int64_t end_offset_;
@@ -156,6 +176,7 @@ class ArrowParquetFile final : public ParquetFile {
                    MemoryLimit limit)
       : pool_(std::move(limit)), path_(std::move(path)) {
     input_ = get_result_value(arrow::io::ReadableFile::Open(descriptor, &pool_), path_);
+    check_schema_depth(*input_, path_);
     parquet::ReaderProperties properties(&pool_);
     properties.enable_buffered_stream();
     open_file(properties, nullptr, columns, 0);
@@ -188,36 +209,47 @@ class ArrowParquetFile final : public ParquetFile {
     const RowRange rows{row_offsets_[index], row_offsets_[index + 1] - row_offsets_[index]};
     const int64_t row_bytes =
         metadata_->RowGroup(index)->total_byte_size() / std::max<int64_t>(rows.count, 1);
-    file_->set_batch_size(
-        std::clamp<int64_t>(kBatchBytes / std::max<int64_t>(row_bytes, 1), 1, kMaxBatchRowCount));
-    return std::make_unique<ArrowRowGroupReader>(
-        path_, columns_,
-        get_result_value(file_->GetRecordBatchReader({index}, leaf_indexes_), path_), rows);
+    const auto open_batches = [&](parquet::arrow::FileReader& file,
+                                  const std::vector<int>& leaves) {
+      file.set_batch_size(
+          std::clamp<int64_t>(kBatchBytes / std::max<int64_t>(row_bytes, 1), 1, kMaxBatchRowCount));
+      return get_result_value(file.GetRecordBatchReader({index}, leaves), path_);
+    };
+    BatchReaders batches{open_batches(*file_, leaf_indexes_)};
+    if (int96_file_) batches.int96_columns = open_batches(*int96_file_, int96_leaf_indexes_);
+    return std::make_unique<ArrowRowGroupReader>(path_, columns_, std::move(batches), rows,
+                                                 pool_.get_max_bytes());
   }
 
  private:
+  std::unique_ptr<parquet::arrow::FileReader> open_reader(
+      const parquet::ReaderProperties& file_properties,
+      std::shared_ptr<parquet::FileMetaData> metadata, arrow::TimeUnit::type int96_unit) {
+    parquet::ArrowReaderProperties properties(/*use_threads=*/false);
+    properties.set_pre_buffer(false);
+    properties.set_coerce_int96_timestamp_unit(int96_unit);
+    parquet::arrow::FileReaderBuilder builder;
+    check_status(builder.Open(input_, file_properties, std::move(metadata)), path_);
+    return get_result_value(builder.memory_pool(&pool_)->properties(properties)->Build(), path_);
+  }
+
   void open_file(parquet::ReaderProperties file_properties,
                  std::shared_ptr<parquet::FileMetaData> metadata,
                  const std::vector<TargetColumn>& columns, int64_t row_offset) {
     file_properties.set_page_checksum_verification(true);
-    parquet::ArrowReaderProperties properties(/*use_threads=*/false);
-    properties.set_pre_buffer(false);
-    // Nanoseconds overflow outside the years 1677 to 2262.
-    properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
-    parquet::arrow::FileReaderBuilder builder;
-    check_status(builder.Open(input_, file_properties, std::move(metadata)), path_);
-    file_ = get_result_value(builder.memory_pool(&pool_)->properties(properties)->Build(), path_);
+    file_ = open_reader(file_properties, std::move(metadata), arrow::TimeUnit::MICRO);
     metadata_ = file_->parquet_reader()->metadata();
     // Arrow crashes when it serializes such a footer without a key.
     if (metadata_->is_encryption_algorithm_set())
       check_status(arrow::Status::Invalid("encrypted files are not supported"), path_);
-    for (const TargetColumn& target : columns) {
-      const parquet::arrow::SchemaField& field = find_field(target.name);
-      add_leaves(field, columns_.emplace_back(Column{target, field.field->name()}), leaf_indexes_);
-    }
+    for (const TargetColumn& target : columns) add_column(target);
     // Two target columns whose names differ in case can match one field.
-    std::ranges::sort(leaf_indexes_);
-    leaf_indexes_.erase(std::ranges::unique(leaf_indexes_).begin(), leaf_indexes_.end());
+    for (std::vector<int>* indexes : {&leaf_indexes_, &int96_leaf_indexes_}) {
+      std::ranges::sort(*indexes);
+      indexes->erase(std::ranges::unique(*indexes).begin(), indexes->end());
+    }
+    if (!int96_leaf_indexes_.empty())
+      int96_file_ = open_reader(file_properties, metadata_, arrow::TimeUnit::NANO);
     row_offsets_ = {row_offset};
     for (int index = 0; index < metadata_->num_row_groups(); ++index) {
       const int64_t row_count = metadata_->RowGroup(index)->num_rows();
@@ -232,7 +264,7 @@ class ArrowParquetFile final : public ParquetFile {
     const auto& fields = file_->manifest().schema_fields;
     for (const bool ignores_case : {false, true}) {
       const auto has_name = [&](const parquet::arrow::SchemaField& field) {
-        return ignores_case ? absl::EqualsIgnoreCase(field.field->name(), name)
+        return ignores_case ? is_equal_ignoring_case(field.field->name(), name)
                             : field.field->name() == name;
       };
       const auto match_count = std::ranges::count_if(fields, has_name);
@@ -247,13 +279,23 @@ class ArrowParquetFile final : public ParquetFile {
                 "List the columns to load after the table's name.");
   }
 
-  void add_leaves(const parquet::arrow::SchemaField& field, Column& column,
-                  std::vector<int>& leaf_indexes) const {
-    for (const auto& child : field.children) add_leaves(child, column, leaf_indexes);
-    if (!field.is_leaf()) return;
-    leaf_indexes.push_back(field.column_index);
-    column.has_int96 |= file_->manifest().descr->Column(field.column_index)->physical_type() ==
-                        parquet::Type::INT96;
+  void add_column(const TargetColumn& target) {
+    const parquet::arrow::SchemaField& field = find_field(target.name);
+    const parquet::SchemaDescriptor& schema = *file_->manifest().descr;
+    std::vector<int> leaves;
+    add_leaves(field, leaves);
+    const bool has_int96 = std::ranges::any_of(leaves, [&](int index) {
+      return schema.Column(index)->physical_type() == parquet::Type::INT96;
+    });
+    columns_.push_back(
+        {target, field.field->name(), describe_source_type(field, schema), has_int96});
+    std::ranges::copy(leaves, std::back_inserter(leaf_indexes_));
+    if (has_int96) std::ranges::copy(leaves, std::back_inserter(int96_leaf_indexes_));
+  }
+
+  static void add_leaves(const parquet::arrow::SchemaField& field, std::vector<int>& leaf_indexes) {
+    for (const auto& child : field.children) add_leaves(child, leaf_indexes);
+    if (field.is_leaf()) leaf_indexes.push_back(field.column_index);
   }
 
   LimitedMemoryPool pool_;
@@ -263,6 +305,9 @@ class ArrowParquetFile final : public ParquetFile {
   std::shared_ptr<parquet::FileMetaData> metadata_;
   std::vector<Column> columns_;
   std::vector<int> leaf_indexes_;
+  // For BatchReaders::int96_columns.
+  std::unique_ptr<parquet::arrow::FileReader> int96_file_;
+  std::vector<int> int96_leaf_indexes_;
   // The rows before each row group, and before the end.
   std::vector<int64_t> row_offsets_;
 };

@@ -32,4 +32,12 @@ inline void quote_suffix(std::string& output, size_t offset, Syntax syntax) {
   output += '"';
 }
 
+// Replaces the period of the number that ends `output`, from `offset` on.
+inline void replace_decimal_point(std::string& output, size_t offset,
+                                  std::string_view decimal_point) {
+  if (decimal_point == ".") return;
+  if (const size_t index = output.find('.', offset); index != output.npos)
+    output.replace(index, 1, decimal_point);
+}
+
 }  // namespace mpp

@@ -126,3 +126,26 @@ def test_export_needs_the_file_privilege(connection, directory):
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="pg_write_server_files"):
             connection.execute(f"COPY t TO '{directory}/{target}")
     assert not list(directory.iterdir())
+
+
+@pytest.mark.parametrize("method", ["mpp", "heap"])
+@pytest.mark.parametrize("format_name", ["jsonl", "parquet"])
+def test_arrays_load_back_unchanged(connection, directory, format_name, method):
+    values = """'{{1,2},{3,4}}'::jsonb[] a, '{"null",1}'::jsonb[] b, '[0:1]={5,6}'::int[] c,
+        '{"[1]",NULL,"\\"null\\""}'::jsonb[] d, ARRAY['\\x01ff'::bytea] e, '1 2'::int2vector f,
+        '{{1},{2}}'::int[] g, '{}'::json[] h"""
+    create_table(connection, values, 3, method)
+    connection.execute(
+        f"CREATE TABLE loaded (LIKE t); COPY t TO '{directory}/f' (FORMAT {format_name})"
+    )
+    connection.execute(f"COPY loaded FROM '{directory}/f' (FORMAT {format_name})")
+    rows = connection.execute("SELECT loaded::text FROM loaded ORDER BY id").fetchall()
+    assert rows == connection.execute("SELECT t::text FROM t ORDER BY id").fetchall()
+
+
+@pytest.mark.parametrize("method", ["mpp", "heap"])
+def test_each_json_line_is_one_message(connection, method):
+    create_table(connection, "repeat('ü', CASE i WHEN 7 THEN 70000 ELSE 40 END) note", 3000, method)
+    with connection.cursor().copy("COPY t TO STDOUT (FORMAT jsonl)") as copy:
+        ids = [json.loads(bytes(message))["id"] for message in copy]
+    assert sorted(ids) == list(range(1, 3001))

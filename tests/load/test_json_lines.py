@@ -90,3 +90,48 @@ def test_zero_keeps_its_sign(loader):
         ("(0,0)",),
         ("(1,-0)",),
     ]
+
+
+@pytest.mark.parametrize("byte", ["\x01", "\x02", '"'])
+def test_invalid_line_hides_no_other_line(loader, byte):
+    loader.execute("CREATE TABLE t (id int, note text)")
+    notes = [byte if index in (1, 18) else "" for index in range(20)]
+    text = "".join(f'{{"id": 1, "note": "{note}"}}\n' for note in notes)
+    load_lines(loader, text, ", ON_ERROR ignore, REJECT_LIMIT 2")
+    assert loader.execute("SELECT sum(id) FROM t").fetchone() == (18,)
+
+
+def test_mixed_line_ends(loader, directory):
+    generator = random.Random(1)
+    line_ends = [*generator.choices(["\n", "\r\n", "\r"], k=99), "\r"]
+    content = "".join(f'{{"id": 1}}{line_end}' for line_end in line_ends).encode() + b"x"
+    loader.execute("CREATE TABLE t (id int)")
+    options = ", ON_ERROR ignore, REJECT_TABLE rejects"
+    load_lines(loader, content, options)
+    for index in range(3):
+        (directory / str(index)).write_bytes(content)
+    loader.execute(f"COPY t FROM '{directory}/*' (FORMAT jsonl {options})")
+    loader.execute(f"COPY t FROM '{directory}/{{node_index}}' (FORMAT jsonl, ON_NODES {options})")
+    assert loader.execute("SELECT sum(id) FROM t").fetchone() == (700,)
+    assert loader.execute("SELECT line FROM rejects").fetchall() == [(101,)] * 7
+
+
+def test_key_in_another_case(loader):
+    loader.execute("CREATE TABLE t (имя text, ürün text)")
+    load_lines(loader, '{"Имя": "a", "\\u00dcrün": "b"}\n' * 3)
+    assert loader.execute("TABLE t").fetchall() == [("a", "b")] * 3
+
+
+def test_numbers_beyond_float8(loader):
+    loader.execute("CREATE TABLE t (amount numeric, details jsonb)")
+    load_lines(loader, f'{{"amount": 1e5000, "details": [-{"9" * 400}], "unused": 1e309}}\n' * 3)
+    query = "SELECT count(*) FROM t WHERE amount = 1e5000 AND details[0]::numeric = 1 - 1e400"
+    assert loader.execute(query).fetchone() == (3,)
+
+
+def test_nesting_is_limited(loader):
+    loader.execute("CREATE TABLE t (id int)")
+    load_lines(loader, f'{{"id": 1, "unused": {"[" * 999}{"]" * 999}}}\n' * 3)
+    with pytest.raises(psycopg.errors.DataError, match="more than 1000 levels"):
+        load_lines(loader, '{"id": 1}\n' * 3 + '{"unused": ' + "[" * 1_000_000)
+    assert loader.execute("SELECT sum(id) FROM t").fetchone() == (3,)

@@ -1,9 +1,11 @@
 """The memory of a load does not grow with its partitions, or with the rest of a malformed file."""
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
-from harness.memory import get_peak_memory_mb
+from harness.memory import get_peak_memory_mb, get_process_peak_memory_mb
 
 SETTINGS = {"mpp.memory_limit": "128MB", "mpp.write_buffer": "16MB", "mpp.exchange_memory": "16MB"}
 
@@ -74,3 +76,37 @@ def test_line_may_exceed_the_limit_of_a_field(start_cluster, format_name):
     with connection.cursor().copy(statement) as copy:
         copy.write(line)
     assert connection.execute("SELECT length(third) FROM files").fetchall() == [(len(field),)]
+
+
+@pytest.mark.needs_release_build
+def test_sparse_json_lines_memory(start_cluster, directory):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.execute(f"CREATE TABLE t ({', '.join(f'c{index} text' for index in range(1000))})")
+    (directory / "f").write_text('{"c0":1}\n' * 30_000)
+    cluster.execute(f"COPY t FROM '{directory}/f' (FORMAT jsonl)")
+    assert cluster.fetch_value("SELECT count(c0) FROM t") == 30_000
+    assert get_peak_memory_mb(cluster.data_nodes[0]) < 400
+
+
+def test_dictionary_expansion_is_limited(start_cluster, directory):
+    connection = start_cluster(1, SETTINGS).connect()
+    connection.execute("CREATE TABLE t (v text); SET mpp.copy_chunk_size = 16")
+    texts = pa.DictionaryArray.from_arrays(pa.array([0] * 4096, pa.int32()), ["x" * 200_000])
+    for values in (texts, pa.ListArray.from_arrays([0, 4096], texts)):
+        pq.write_table(pa.table({"v": values}), directory / "f")
+        with pytest.raises(psycopg.errors.OutOfMemory, match="needs more than 67108864 bytes"):
+            connection.execute(f"COPY t FROM '{directory}/f' (FORMAT parquet)")
+
+
+@pytest.mark.needs_release_build
+def test_deferred_row_groups_memory(start_cluster, directory):
+    connection = start_cluster(3, SETTINGS).connect()
+    connection.execute("CREATE TABLE t (note text, details jsonb); SET mpp.copy_chunk_size = 16")
+    details = ["invalid" if index % 1000 == 0 else "{}" for index in range(100_000)]
+    group = pa.table({"note": pa.repeat("n" * 1000, len(details)), "details": details})
+    pq.write_table(pa.concat_tables([group] * 6), directory / "f", row_group_size=len(details))
+    options = "FORMAT parquet, ON_ERROR ignore, REJECT_TABLE rejects"
+    assert connection.execute(f"COPY t FROM '{directory}/f' ({options})").rowcount == 599_400
+    lines = connection.execute("SELECT line FROM rejects ORDER BY 1").fetchall()
+    assert lines == [(line,) for line in range(1, 600_000, 1000)]
+    assert get_process_peak_memory_mb(connection.info.backend_pid) < 300

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 ROW_COUNT = 300
-INTEGER_TARGETS = ["int2", "int4", "int8", "numeric(7,2)", "numeric(18)", "numeric", "float8"]
+INTEGER_TARGETS = ["int2", "int4", "int8", "numeric(7,2)", "numeric(18)", "numeric"]
 TIMESTAMP_TARGETS = ["timestamp", "timestamptz", "timestamp(2)", "date"]
 
 
@@ -30,6 +30,7 @@ def list_cases(generator):
 
     for arrow_type in (pa.int8(), pa.int16(), pa.int32(), pa.int64()):
         yield make_integers(arrow_type.bit_width, arrow_type), INTEGER_TARGETS
+        yield make_integers(min(arrow_type.bit_width, 53), arrow_type), ["float8"]
     for bit_count, arrow_type in [(29, pa.decimal32(9, 2)), (90, pa.decimal128(30, 2))]:
         targets = ["numeric(7,2)", "numeric(18,5)", "numeric(25,2)", "numeric"]
         yield make_integers(bit_count, arrow_type, Decimal("0.01")), targets

@@ -78,3 +78,21 @@ def test_failures_store_nothing(connection, directory):
             connection.execute(f"{statement}{options})")
     query = "SELECT count(*), to_regclass('rejects') FROM t"
     assert connection.execute(query).fetchone() == (0, None)
+
+
+def test_null_that_is_not_inserted_is_not_rejected(connection):
+    connection.execute(
+        """ALTER TABLE t ADD kind int DEFAULT 7;
+        CREATE TABLE parent (LIKE t INCLUDING DEFAULTS) PARTITION BY RANGE (id);
+        CREATE TABLE child PARTITION OF parent DEFAULT;
+        CREATE FUNCTION set_name() RETURNS trigger LANGUAGE plpgsql
+            AS $$BEGIN NEW.name = coalesce(NEW.name, 'none'); RETURN NEW; END$$;
+        CREATE TRIGGER set_name BEFORE INSERT ON child FOR EACH ROW EXECUTE FUNCTION set_name()"""
+    )
+    for table in ("t", "parent"):
+        statement = f"COPY {table} (id, name) FROM STDIN (FORMAT csv, {OPTIONS}) WHERE id < kind"
+        with connection.cursor().copy(statement) as copy:
+            copy.write("1,a\n2,\n8,\n9,b\n3,c\n4,d\n")
+    assert [row[4] for row in get_rejects(connection)] == ["2,"]
+    assert connection.execute("SELECT sum(id) FROM t").fetchone() == (8,)
+    assert connection.execute("SELECT name FROM parent WHERE id = 2").fetchall() == [("none",)]

@@ -1,6 +1,7 @@
 #include "coordinator/load/copy_input.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "postgres/error_boundary.h"
 
@@ -63,10 +64,12 @@ size_t read_from_file(FILE* file, char* buffer, size_t capacity) {
 
 }  // namespace
 
-CopyInput::CopyInput(CopyFromState state, copy_data_source_cb callback, InputStream* files)
+CopyInput::CopyInput(CopyFromState state, copy_data_source_cb callback, InputStream* files,
+                     FileFormat format)
     : state_(state),
       files_(files),
       is_client_(state->copy_src == COPY_FRONTEND),
+      line_ends_(format),
       prefix_(state->raw_buf + state->raw_buf_index, RAW_BUF_BYTES(state)),
       byte_count_(state->bytes_processed) {
   state->raw_buf_index = state->raw_buf_len = 0;
@@ -75,6 +78,10 @@ CopyInput::CopyInput(CopyFromState state, copy_data_source_cb callback, InputStr
 }
 
 size_t CopyInput::read_bytes(char* buffer, size_t capacity) {
+  return line_ends_.read_bytes(std::bind_front(&CopyInput::read_raw_bytes, this), buffer, capacity);
+}
+
+size_t CopyInput::read_raw_bytes(char* buffer, size_t capacity) {
   if (is_at_end_) return 0;
   if (const size_t byte_count = prefix_.copy(buffer, capacity, prefix_offset_)) {
     prefix_offset_ += byte_count;

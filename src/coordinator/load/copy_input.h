@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "execution/load/copy_lines.h"
 #include "formats/arrow_module.h"
 #include "postgres/server.h"
 
@@ -17,7 +18,8 @@ namespace mpp {
 class CopyInput {
  public:
   // The bytes are those of `files` instead, unless it is null.
-  CopyInput(CopyFromState state, copy_data_source_cb callback, InputStream* files);
+  CopyInput(CopyFromState state, copy_data_source_cb callback, InputStream* files,
+            FileFormat format);
 
   // Returns the number of bytes, or 0 at the end.
   size_t read_bytes(char* buffer, size_t capacity);
@@ -28,9 +30,12 @@ class CopyInput {
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
 
  private:
+  size_t read_raw_bytes(char* buffer, size_t capacity);
+
   CopyFromState state_;
   InputStream* files_;
   bool is_client_;
+  LineEndConverter line_ends_;
   // What PostgreSQL read together with a binary header, and the part of it that was returned.
   std::string prefix_;
   size_t prefix_offset_ = 0;

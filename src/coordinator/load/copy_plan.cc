@@ -2,6 +2,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/source_nodes.h"
@@ -24,6 +25,7 @@ extern "C" {
 #include "pgtime.h"
 #include "utils/array.h"
 #include "utils/lsyscache.h"
+#include "utils/pg_locale.h"
 }
 
 namespace mpp {
@@ -168,6 +170,23 @@ std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState sta
   return sources;
 }
 
+// cash_in() has these rules for a locale without a usable value.
+void describe_money(TargetColumn& column) {
+  const lconv* locale = call_postgres([] { return PGLC_localeconv(); });
+  column.scale = locale->frac_digits < 0 || locale->frac_digits > 10 ? 2 : locale->frac_digits;
+  if (strlen(locale->mon_decimal_point) == 1) column.decimal_point = locale->mon_decimal_point;
+}
+
+// Omits the checks that a node of cluster version 6 lacks. Returns false if it would misread a
+// value.
+bool restrict_to_version_6(std::vector<TargetColumn>& columns) {
+  for (TargetColumn& column : columns) {
+    if (column.decimal_point != ".") return false;
+    if (column.type >= TargetType::kReal) column.type = TargetType::kOther;
+  }
+  return true;
+}
+
 TargetColumn describe_target(Form_pg_attribute attribute) {
   TargetColumn column{NameStr(attribute->attname)};
   int32 modifier = attribute->atttypmod;
@@ -178,6 +197,11 @@ TargetColumn describe_target(Form_pg_attribute attribute) {
   });
   if (type_oid == BYTEAOID) column.type = TargetType::kBytea;
   if (type_oid == FLOAT8OID) column.type = TargetType::kDouble;
+  if (type_oid == FLOAT4OID) column.type = TargetType::kReal;
+  if (type_oid == DATEOID || type_oid == TIMESTAMPOID || type_oid == TIMESTAMPTZOID)
+    column.type = TargetType::kDate;
+  if (type_oid == TIMEOID || type_oid == TIMETZOID) column.type = TargetType::kTime;
+  if (type_oid == MONEYOID) describe_money(column);
   if (type_oid == INTERVALOID) column.type = TargetType::kInterval;
   if (type_oid == JSONOID || type_oid == JSONBOID) column.type = TargetType::kJson;
   if (type_oid == UUIDOID) column.type = TargetType::kUuid;
@@ -240,6 +264,12 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format
   QueryPlan plan;
   CopyScanOperator scan{
       .format = format, .sources = std::move(sources), .chunk_bytes = chunk_bytes};
+  if (get_cluster_version() < 7 && !restrict_to_version_6(scan.format.target_columns)) {
+    if (!reads_on_nodes) return std::nullopt;
+    throw Error(sqlstate::kFeatureNotSupported,
+                "COPY with ON_NODES needs cluster version 7 for money in this lc_monetary", "",
+                "Upgrade all servers, or load the files without ON_NODES.");
+  }
   std::optional<std::vector<ColumnSource>> columns;
   if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
       state->opts.default_print == nullptr && !state->opts.convert_selectively) {

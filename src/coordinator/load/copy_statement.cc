@@ -60,7 +60,7 @@ class CopyFeeder {
   CopyFeeder(CopyFromState state, CopyFormat format, std::vector<CopySource> sources,
              FileInput* files)
       : state_(state), format_(std::move(format)), sources_(std::move(sources)), files_(files) {
-    if (sources_.empty()) input_.emplace(state, read_for_postgres, files);
+    if (sources_.empty()) input_.emplace(state, read_for_postgres, files, format_.file_format);
     state->data_source_cb = read_for_postgres;
   }
 

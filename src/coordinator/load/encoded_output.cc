@@ -128,9 +128,14 @@ class EncodedOutput {
         if (fwrite(bytes.data(), 1, bytes.size(), state_.file) == bytes.size()) return;
         ereport(ERROR, errcode_for_file_access(), errmsg("could not write the output of COPY: %m"));
       }
-      for (size_t offset = 0; offset < bytes.size(); offset += kMaxMessageBytes)
-        pq_putmessage(PqMsg_CopyData, &bytes[offset],
-                      std::min(bytes.size() - offset, kMaxMessageBytes));
+      while (!bytes.empty()) {
+        // Clients expect one message for each line.
+        const size_t end =
+            encoding_.format == FileFormat::kJsonLines ? bytes.find('\n') : kMaxMessageBytes - 1;
+        const size_t byte_count = std::min(end, bytes.size() - 1) + 1;
+        pq_putmessage(PqMsg_CopyData, bytes.data(), byte_count);
+        bytes.remove_prefix(byte_count);
+      }
     });
   }
 

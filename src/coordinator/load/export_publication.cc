@@ -35,7 +35,9 @@ class ExportPublication {
     run_step(ExportStep::kOpen);
     ExportReport totals = receive_reports();
     if (totals.has_regular_file) {
-      replace_files();
+      lock_source_files(targets_, ExclusiveLock);
+      run_replacement([this] { replace_files(); });
+      unlock_source_files(targets_, ExclusiveLock);
     } else {
       run_step(ExportStep::kPublish);
       run_step(ExportStep::kClose);
@@ -45,7 +47,6 @@ class ExportPublication {
 
  private:
   void replace_files() {
-    lock_source_files(targets_, ExclusiveLock);
     check_for_interrupts();
     interrupt_deadline_ = Clock::now() + kMaxInterruptDelay;
     if (const std::optional<ErrorInfo> error = run_step(ExportStep::kWithdraw).error) {
@@ -55,7 +56,6 @@ class ExportPublication {
     run_step(ExportStep::kCommit);
     run_step(ExportStep::kPublish);
     run_step(ExportStep::kClose);
-    unlock_source_files(targets_, ExclusiveLock);
   }
 
   ExportReport run_step(ExportStep step) {

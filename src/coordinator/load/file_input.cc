@@ -1,9 +1,6 @@
 #include "coordinator/load/file_input.h"
 
-#include <fcntl.h>
-
-#include <filesystem>
-#include <fstream>
+#include <unistd.h>
 
 #include "coordinator/query/session_memory.h"
 #include "execution/expression_evaluator.h"
@@ -22,19 +19,22 @@ constexpr size_t kReadBytes = 256 << 10;
 
 class PlainFileReader final : public InputStream {
  public:
-  explicit PlainFileReader(std::string path) : path_(std::move(path)), stream_(path_) {}
+  explicit PlainFileReader(const InputFile& file)
+      : path_(file.path), descriptor_(open_input_file(file)) {}
+  PlainFileReader(const PlainFileReader&) = delete;
+  ~PlainFileReader() override { close(descriptor_); }
 
   size_t read_bytes(char* buffer, size_t capacity) override {
     check_for_interrupts();
-    if (!stream_.read(buffer, static_cast<std::streamsize>(capacity)) && !stream_.eof())
-      throw_error(sqlstate::kIoError, "could not read file \"{}\": {}", path_,
-                  std::generic_category().message(errno));
-    return stream_.gcount();
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor_, buffer, capacity));
+    if (byte_count >= 0) return byte_count;
+    throw_error(sqlstate::kIoError, "could not read file \"{}\": {}", path_,
+                std::generic_category().message(errno));
   }
 
  private:
-  std::string path_;
-  std::ifstream stream_;
+  const std::string path_;
+  const int descriptor_;
 };
 
 }  // namespace
@@ -50,9 +50,9 @@ FileInput::FileInput(CopyFromState state, const std::string& pattern, CopyFormat
                     pg_encoding_to_char(state->file_encoding)),
         "", "Convert the files to UTF8, or load each one uncompressed.");
   }
-  for (std::string& path : list_input_files(pattern)) {
-    file_byte_count_ += std::filesystem::file_size(path);
-    files_.push_back({std::move(path)});
+  for (InputFile& file : list_input_files(pattern)) {
+    file_byte_count_ += file.status.st_size;
+    files_.push_back({std::move(file)});
   }
   // The consumer removes one mark, which must not be a character of the first value.
   if (format_.has_byte_order_mark) lines_ = kByteOrderMark;
@@ -80,16 +80,15 @@ size_t FileInput::read_bytes(char* buffer, size_t capacity) {
 
 bool FileInput::open_next_file() {
   if (line_offsets_.size() == files_.size()) return false;
+  const File& file = files_[line_offsets_.size()];
   line_offsets_.push_back(line_count_);
   const size_t max_bytes = get_max_value_bytes(get_memory_limit_bytes());
   if (options_.format == FileFormat::kParquet) {
-    const int descriptor = open(get_path().c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) throw_open_error(get_path(), errno);
-    parquet_chunker_.emplace(descriptor, get_path(), format_.target_columns,
+    parquet_chunker_.emplace(open_input_file(file), get_path(), format_.target_columns,
                              get_session_memory_budget(), max_bytes);
     return true;
   }
-  reader_ = std::make_unique<PlainFileReader>(get_path());
+  reader_ = std::make_unique<PlainFileReader>(file);
   const Compression compression = options_.get_compression(get_path());
   if (compression != Compression::kNone)
     reader_ = load_arrow_module().decompress_stream(std::move(reader_), compression, get_path());
@@ -143,17 +142,22 @@ void FileInput::append_lines(const CopyChunk& chunk) {
     LineExtent line = measure_line(bytes, format_, chunk.line_end);
     lines_ += bytes.substr(0, line.byte_count);
     bytes.remove_prefix(line.byte_count);
-    if (line.is_complete && chunk.line_end != LineEnd::kNewline) {
-      if (lines_.ends_with("\r\n")) lines_.pop_back();
+    if (!line.is_complete)
+      throw_line_error(format_.is_csv ? "an unterminated quoted field"
+                                      : "an unterminated escape sequence");
+    if (chunk.line_end != LineEnd::kNewline) {
+      const bool has_pair = std::string_view(lines_).substr(offset).ends_with("\r\n");
+      if (has_pair) lines_.pop_back();
       lines_.back() = '\n';
       line = measure_line(std::string_view(lines_).substr(offset), format_, LineEnd::kNewline);
+      if (has_pair != (chunk.line_end == LineEnd::kCarriageReturnNewline) || !line.is_complete ||
+          offset + line.byte_count != lines_.size()) {
+        throw_line_error("a line feed, although the first line ends otherwise");
+      }
     }
-    if (!line.is_complete) {
-      throw_error(sqlstate::kBadCopyFileFormat, "line {} of file \"{}\" has an unterminated {}",
-                  line_count_ - line_offsets_.back() +
-                      files_[line_offsets_.size() - 1].omitted_line_count + 1,
-                  get_path(), format_.is_csv ? "quoted field" : "escape sequence");
-    }
+    // PostgreSQL counts the quoted line breaks of its first line by another rule.
+    if (line_count_ == 0)
+      line = measure_line(std::string_view(lines_).substr(offset), format_, LineEnd::kUnknown);
     if (std::exchange(is_header, false) && is_repeated_header(lines_)) {
       files_[line_offsets_.size() - 1].omitted_line_count = line.line_count;
       lines_.clear();
@@ -161,6 +165,12 @@ void FileInput::append_lines(const CopyChunk& chunk) {
       line_count_ += line.line_count;
     }
   }
+}
+
+void FileInput::throw_line_error(std::string_view problem) const {
+  const uint64_t omitted_line_count = files_[line_offsets_.size() - 1].omitted_line_count;
+  throw_error(sqlstate::kBadCopyFileFormat, "line {} of file \"{}\" has {}",
+              line_count_ - line_offsets_.back() + omitted_line_count + 1, get_path(), problem);
 }
 
 bool FileInput::is_repeated_header(std::string_view line) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/load/file_options.h"
+#include "coordinator/load/input_files.h"
 #include "execution/load/copy_lines.h"
 #include "execution/load/parquet_chunker.h"
 
@@ -33,13 +34,13 @@ class FileInput final : public InputStream {
   bool read_chunk();
   void append_tuples(std::string bytes);
   void append_lines(const CopyChunk& chunk);
+  [[noreturn]] void throw_line_error(std::string_view problem) const;
   bool is_repeated_header(std::string_view line);
   [[nodiscard]] const std::string& get_path() const {
     return files_[line_offsets_.size() - 1].path;
   }
 
-  struct File {
-    std::string path;
+  struct File : InputFile {
     // The lines of its header, if the input omits it.
     uint64_t omitted_line_count = 0;
   };

@@ -1,14 +1,10 @@
 #include "coordinator/load/file_options.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
-#include <glob.h>
-#include <unistd.h>
 
-#include <algorithm>
-#include <filesystem>
+#include <utility>
 
-#include "execution/load/external_stream.h"
+#include "coordinator/load/input_files.h"
 
 extern "C" {
 #include "commands/defrem.h"
@@ -17,10 +13,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-bool is_glob(const char* name) {
-  return strpbrk(name, "*?[") != nullptr && access(name, F_OK) != 0;
-}
 
 // C-style code, as are the next functions.
 Compression parse_compression(DefElem* option, bool is_parquet) {
@@ -65,11 +57,11 @@ List* make_line_options(List* options, FileFormat format, bool is_from) {
     options = lappend(options, makeDefElem(pstrdup(name), argument, -1));
   };
   add_option("encoding", "UTF8");
-  // JSON cannot contain these two characters, so each line is one field without escapes.
+  // UTF-8 cannot contain these two bytes, so each line is one field without escapes.
   if (format == FileFormat::kJsonLines && is_from) {
     add_option("format", "csv");
-    add_option("quote", "\x01");
-    add_option("delimiter", "\x02");
+    add_option("quote", "\xFE");
+    add_option("delimiter", "\xFF");
   }
   return options;
 }
@@ -125,36 +117,6 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
                           ? other_options
                           : make_line_options(other_options, options.format, statement.is_from);
   return options;
-}
-
-void throw_open_error(const std::string& path, int error_number) {
-  throw_error(get_file_sqlstate(error_number), "could not open file \"{}\" for reading: {}", path,
-              std::generic_category().message(error_number));
-}
-
-std::vector<std::string> list_input_files(const std::string& pattern) {
-  std::vector<std::string> paths = {pattern};
-  if (is_glob(pattern.c_str())) {
-    glob_t matches{};
-    const absl::Cleanup free_matches = [&] { globfree(&matches); };
-    // Skipping an unreadable directory would omit its rows.
-    const auto is_fatal = [](const char* /*path*/, int error_number) -> int {
-      return error_number != ENOENT && error_number != ENOTDIR ? 1 : 0;
-    };
-    const int result = glob(pattern.c_str(), GLOB_NOSORT, is_fatal, &matches);
-    if (result == GLOB_NOMATCH)
-      throw_error(get_file_sqlstate(ENOENT), "no file matches \"{}\"", pattern);
-    if (result != 0)
-      throw_error(sqlstate::kIoError, "could not read all directories of \"{}\"", pattern);
-    paths.assign(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
-    std::ranges::sort(paths);
-  }
-  for (const std::string& path : paths) {
-    if (access(path.c_str(), R_OK) != 0) throw_open_error(path, errno);
-    if (!std::filesystem::is_regular_file(path))
-      throw_error(get_file_sqlstate(EISDIR), "\"{}\" is not a regular file", path);
-  }
-  return paths;
 }
 
 }  // namespace mpp

@@ -2,8 +2,8 @@
 
 // The options and file names of COPY that PostgreSQL does not know.
 
+#include <optional>
 #include <string_view>
-#include <vector>
 
 #include "formats/file_types.h"
 #include "postgres/server.h"
@@ -34,11 +34,5 @@ struct FileOptions {
 // Sets the statement's options to those with which PostgreSQL parses the decoded lines. Reports
 // errors with ereport.
 FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes);
-
-// Returns the file named `pattern`, or else the matches of that glob in byte order. Throws Error if
-// there is no match, or if one is not a regular file.
-std::vector<std::string> list_input_files(const std::string& pattern);
-
-[[noreturn]] void throw_open_error(const std::string& path, int error_number);
 
 }  // namespace mpp

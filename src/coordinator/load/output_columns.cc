@@ -12,6 +12,7 @@
 extern "C" {
 #include "catalog/pg_collation.h"
 #include "catalog/pg_type.h"
+#include "executor/executor.h"
 #include "mb/pg_wchar.h"
 #include "nodes/makefuncs.h"
 #include "utils/builtins.h"
@@ -43,12 +44,39 @@ bool needs_to_json(Type type) {
       [&] { return type_is_array(type.postgres_oid) || type_is_rowtype(type.postgres_oid); });
 }
 
-Node* make_to_json_call(Oid type_oid) {
-  Node* argument = make_argument_parameter(0, type_oid, InvalidOid);
-  return call_postgres([&] {
-    return as_node(makeFuncExpr(F_TO_JSON, JSONOID, lappend(NIL, argument), InvalidOid, InvalidOid,
-                                COERCE_EXPLICIT_CALL));
-  });
+// C-style code, as are the next functions.
+Node* make_text_cast(Node* argument) {
+  CoerceViaIO* cast = makeNode(CoerceViaIO);
+  cast->arg = as<Expr>(argument);
+  cast->resulttype = TEXTOID;
+  cast->resultcollid = C_COLLATION_OID;
+  return as_node(cast);
+}
+
+Expr* make_to_json_call(Node* argument) {
+  return as<Expr>(makeFuncExpr(F_TO_JSON, JSONOID, lappend(NIL, argument), InvalidOid, InvalidOid,
+                               COERCE_EXPLICIT_CALL));
+}
+
+// An array that JSON's arrays cannot represent becomes a string with its text. Such a text starts
+// with bounds, or is that of a vector, or has JSON elements and a second dimension or a JSON null.
+Expr* make_json_conversion(Oid type_oid, Node* argument) {
+  if (!type_is_array_domain(type_oid)) return make_to_json_call(argument);
+  const Oid element_oid = getBaseType(get_base_element_type(type_oid));
+  const char* pattern =
+      element_oid == JSONOID || element_oid == JSONBOID ? R"(^[^{]|^\{\{|"\s*null\s*")" : "^[^{]";
+  Const* regex =
+      makeConst(TEXTOID, -1, C_COLLATION_OID, -1, CStringGetTextDatum(pattern), false, false);
+  Node* text = make_text_cast(argument);
+  CaseWhen* branch = makeNode(CaseWhen);
+  branch->expr = as<Expr>(makeFuncExpr(F_TEXTREGEXEQ, BOOLOID, lappend(lappend(NIL, text), regex),
+                                       InvalidOid, C_COLLATION_OID, COERCE_EXPLICIT_CALL));
+  branch->result = make_to_json_call(text);
+  CaseExpr* result = makeNode(CaseExpr);
+  result->casetype = JSONOID;
+  result->args = lappend(NIL, branch);
+  result->defresult = make_to_json_call(argument);
+  return as<Expr>(result);
 }
 
 }  // namespace
@@ -56,14 +84,16 @@ Node* make_to_json_call(Oid type_oid) {
 Expression make_output_call(Expression value, const CallBuilder& calls) {
   if (std::optional<Expression> text = convert_to_text(value, calls)) return std::move(*text);
   Node* argument = make_argument_parameter(0, value.type.postgres_oid, InvalidOid);
-  CoerceViaIO* cast = call_postgres([] { return makeNode(CoerceViaIO); });
-  cast->arg = as<Expr>(argument);
-  cast->resulttype = TEXTOID;
-  cast->resultcollid = C_COLLATION_OID;
-  return make_postgres_call(as_node(cast), {std::move(value)});
+  return make_postgres_call(call_postgres([&] { return make_text_cast(argument); }),
+                            {std::move(value)});
 }
 
-OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encoding) {
+OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encoding)
+    : context_(call_postgres([] {
+        ExprContext* context = CreateStandaloneExprContext();
+        context->ecxt_param_list_info = makeParamList(1);
+        return context;
+      })) {
   if (GetDatabaseEncoding() != PG_UTF8)
     throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires a database in UTF8");
   TupleDesc descriptor = state.query->tupDesc;
@@ -91,16 +121,22 @@ OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encodin
                         type.id == TypeId::kBool;
     }
     Column& column = columns_.emplace_back(Column{type, conversion, DatumConverter(type)});
+    Node* argument = make_argument_parameter(0, type.postgres_oid, InvalidOid);
     call_postgres([&] {
-      Oid function_oid = F_TO_JSON;
+      Oid function_oid = InvalidOid;
       bool is_varlena = false;
-      if (conversion != Conversion::kToJson)
-        getTypeOutputInfo(type.postgres_oid, &function_oid, &is_varlena);
+      getTypeOutputInfo(type.postgres_oid, &function_oid, &is_varlena);
       fmgr_info(function_oid, &column.function);
+      if (conversion == Conversion::kToJson)
+        column.to_json = ExecInitExpr(make_json_conversion(type.postgres_oid, argument), nullptr);
     });
-    if (conversion == Conversion::kToJson)
-      column.function.fn_expr = make_to_json_call(type.postgres_oid);
   }
+}
+
+char* OutputColumns::convert_to_json(const Column& column, Datum datum) const {
+  context_->ecxt_param_list_info->params[0] = {.value = datum, .ptype = column.type.postgres_oid};
+  bool is_null = false;
+  return TextDatumGetCString(ExecEvalExpr(column.to_json, context_, &is_null));
 }
 
 std::vector<Expression> OutputColumns::make_expressions(const QueryPlan& plan) const {
@@ -109,7 +145,7 @@ std::vector<Expression> OutputColumns::make_expressions(const QueryPlan& plan) c
   for (const Column& column : columns_) {
     Expression value = make_column(plan.root.output_columns.at(values.size()), column.type);
     if (column.conversion == Conversion::kToJson)
-      value = make_postgres_call(column.function.fn_expr, {std::move(value)});
+      value = make_postgres_call(as_node(column.to_json->expr), {std::move(value)});
     if (column.conversion != Conversion::kNone) value = make_output_call(std::move(value), calls);
     values.push_back(std::move(value));
   }
@@ -125,9 +161,8 @@ void OutputColumns::append_row(TupleTableSlot* slot, BatchBuilder& rows) {
       continue;
     }
     rows.get_column(index).append_string(call_postgres([&] {
-      return column.conversion == Conversion::kToJson
-                 ? TextDatumGetCString(FunctionCall1(&column.function, datum))
-                 : OutputFunctionCall(&column.function, datum);
+      return column.conversion == Conversion::kToJson ? convert_to_json(column, datum)
+                                                      : OutputFunctionCall(&column.function, datum);
     }));
   }
   rows.end_row();

@@ -32,11 +32,17 @@ class OutputColumns {
     Type type;
     Conversion conversion;
     DatumConverter converter;
-    // Of kOutputFunction or kToJson.
+    // Of kOutputFunction.
     FmgrInfo function;
+    // Of kToJson; its argument is the parameter $1.
+    ExprState* to_json;
   };
 
+  // C-style code.
+  [[nodiscard]] char* convert_to_json(const Column& column, Datum datum) const;
+
   std::vector<Column> columns_;
+  ExprContext* context_;
 };
 
 // Returns nullopt for the formats of PostgreSQL.

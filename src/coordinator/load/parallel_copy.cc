@@ -19,7 +19,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Bounds the deferred lines that wait for the report of an earlier chunk.
+// Bounds the chunks whose reports wait for that of an earlier one.
 uint64_t get_max_pending_chunk_count() { return 32 + 4 * uint64_t{get_node_count()}; }
 
 const PlanNode& find_leaf(const PlanNode& node) {
@@ -77,6 +77,8 @@ std::string ParallelCopy::fetch_deferred_lines() {
       } else {
         compute_defaults(std::get<NodeRows>(part));
       }
+    } else if (accept_next_report()) {
+      check_for_interrupts();
     } else if (!reports_) {
       finish_plan();
     } else if (!send_defaults() && !receive_report() && !load_->make_progress() && !send_chunk()) {
@@ -161,11 +163,19 @@ bool ParallelCopy::receive_report() {
   if (result != ReceiveResult::kPayload) return result == ReceiveResult::kFinished;
   auto report = deserialize<ChunkReport>(payload);
   check_same_export(report);
-  InputPosition& position = positions_[report.source_index];
-  position.early_reports.emplace(report.sequence, std::move(report));
+  reporting_source_ = report.source_index;
+  positions_[reporting_source_].early_reports.emplace(
+      report.sequence, pending_reports_.add_report(std::move(payload)));
+  return true;
+}
+
+// No report is received while another one can be accepted, so only the last one's input has any.
+bool ParallelCopy::accept_next_report() {
+  InputPosition& position = positions_[reporting_source_];
   auto& reports = position.early_reports;
-  while (!reports.empty() && reports.begin()->first == position.next_sequence)
-    accept_report(std::move(reports.extract(reports.begin()).mapped()), position);
+  if (reports.empty() || reports.begin()->first != position.next_sequence) return false;
+  accept_report(pending_reports_.take_report(std::move(reports.extract(reports.begin()).mapped())),
+                position);
   return true;
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/load/copy_input.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/file_input.h"
+#include "coordinator/load/pending_reports.h"
 
 namespace mpp {
 
@@ -37,7 +38,7 @@ class ParallelCopy {
     uint64_t next_sequence = 0;
     uint64_t line_count = 0;
     // Reports that overtook an earlier one, by sequence and then in order of arrival.
-    std::multimap<uint64_t, ChunkReport> early_reports;
+    std::multimap<uint64_t, PendingReports::Entry> early_reports;
   };
   struct PostgresLines {
     NodeIndex source_index;
@@ -58,6 +59,7 @@ class ParallelCopy {
   bool send_defaults();
   bool send_chunk();
   bool receive_report();
+  bool accept_next_report();
   void check_same_export(const ChunkReport& report);
   void accept_report(ChunkReport report, InputPosition& position);
   [[nodiscard]] bool is_repeated_header(const PostgresLines& entry);
@@ -79,6 +81,9 @@ class ParallelCopy {
   size_t next_parser_position_ = 0;
 
   std::map<NodeIndex, InputPosition> positions_;
+  PendingReports pending_reports_;
+  // The input of the last received report.
+  NodeIndex reporting_source_ = kCoordinatorIndex;
   // In input order, which is therefore also the order of the sequence values.
   std::deque<std::variant<PostgresLines, NodeRows>> input_parts_;
   std::optional<CopyDefaults> defaults_;

@@ -5,7 +5,9 @@
 extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/pg_type.h"
+#include "common/string.h"
 #include "executor/spi.h"
+#include "mb/pg_wchar.h"
 #include "utils/builtins.h"
 #include "utils/regproc.h"
 }
@@ -41,7 +43,10 @@ RejectTable::RejectTable(const char* name)
 }
 
 void RejectTable::add_row(const RejectedRow& row) {
-  const char* const texts[] = {row.file, "", row.column_name, row.error, row.content};
+  const bool has_valid_name =
+      row.file == nullptr || pg_verifymbstr(row.file, static_cast<int>(strlen(row.file)), true);
+  const char* const texts[] = {has_valid_name ? row.file : pg_clean_ascii(row.file, 0), "",
+                               row.column_name, row.error, row.content};
   Datum values[kColumnCount];
   bool nulls[kColumnCount];
   for (int index = 0; index < kColumnCount; ++index) {

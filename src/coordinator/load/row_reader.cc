@@ -1,15 +1,49 @@
 #include "coordinator/load/row_reader.h"
 
+#include <algorithm>
+
 #include "execution/load/json_lines.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "access/relation.h"
+#include "catalog/pg_inherits.h"
 #include "executor/executor.h"
 #include "mb/pg_wchar.h"
 #include "nodes/miscnodes.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
+namespace {
+
+// C-style code, as is the next function.
+bool may_have_triggers(Oid table_oid) {
+  HeapTuple tuple = SearchSysCache1(RELOID, ObjectIdGetDatum(table_oid));
+  if (tuple == nullptr) return false;
+  const bool result = reinterpret_cast<Form_pg_class>(GETSTRUCT(tuple))->relhastriggers;
+  ReleaseSysCache(tuple);
+  return result;
+}
+
+// Returns whether the table or a partition has a trigger that can replace a NULL.
+bool has_before_insert_trigger(Relation relation) {
+  List* table_oids = relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE
+                         ? find_all_inheritors(RelationGetRelid(relation), NoLock, nullptr)
+                         : lappend_oid(NIL, RelationGetRelid(relation));
+  foreach_oid(table_oid, table_oids) {
+    // The load must not wait for a partition that it does not write.
+    if (!may_have_triggers(table_oid)) continue;
+    Relation table = try_relation_open(table_oid, AccessShareLock);
+    if (table == nullptr) continue;
+    const bool has_trigger = table->trigdesc != nullptr && table->trigdesc->trig_insert_before_row;
+    relation_close(table, AccessShareLock);
+    if (has_trigger) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 RowReader::RowReader(CopyFromState state, const CopyFormat& format, RejectTable* reject_table,
                      LocateRow locate_row)
@@ -66,10 +100,6 @@ bool RowReader::check_field_count(int field_count) {
 
 bool RowReader::convert_fields(char** fields, ExprContext* context, Datum* values, bool* nulls) {
   const CopyFormatOptions& options = state_->opts;
-  // Such a trigger can replace a NULL.
-  const TriggerDesc* triggers = state_->rel->trigdesc;
-  const bool rejects_nulls =
-      reject_table_ != nullptr && (triggers == nullptr || !triggers->trig_insert_before_row);
   foreach_int(number, state_->attnumlist) {
     const int index = number - 1;
     Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(state_->rel), index);
@@ -89,13 +119,41 @@ bool RowReader::convert_fields(char** fields, ExprContext* context, Datum* value
                                       reinterpret_cast<Node*>(state_->escontext), &values[index])) {
       return false;
     }
-    if (rejects_nulls && nulls[index] && attribute->attnotnull) {
-      return report_error(ERRCODE_NOT_NULL_VIOLATION,
-                          psprintf("null value in column \"%s\" violates not-null constraint",
-                                   state_->cur_attname));
-    }
+  }
+  return reject_table_ == nullptr || check_not_null(context, values, nulls);
+}
+
+bool RowReader::check_not_null(ExprContext* context, Datum* values, bool* nulls) {
+  foreach_int(number, state_->attnumlist) {
+    Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(state_->rel), number - 1);
+    if (!nulls[number - 1] || !attribute->attnotnull) continue;
+    if (!has_insert_trigger_) has_insert_trigger_ = has_before_insert_trigger(state_->rel);
+    if (*has_insert_trigger_ || !is_included(context, values, nulls)) return true;
+    state_->cur_attname = NameStr(attribute->attname);
+    state_->cur_attval = nullptr;
+    return report_error(
+        ERRCODE_NOT_NULL_VIOLATION,
+        psprintf("null value in column \"%s\" violates not-null constraint", state_->cur_attname));
   }
   return true;
+}
+
+// PostgreSQL evaluates the defaults and the WHERE clause again for a row that this excludes.
+bool RowReader::is_included(ExprContext* context, Datum* values, bool* nulls) {
+  if (state_->qualexpr == nullptr) return true;
+  TupleDesc descriptor = RelationGetDescr(state_->rel);
+  TupleTableSlot* slot = MakeSingleTupleTableSlot(descriptor, &TTSOpsVirtual);
+  std::copy_n(values, descriptor->natts, slot->tts_values);
+  std::copy_n(nulls, descriptor->natts, slot->tts_isnull);
+  for (const int index : std::span(state_->defmap, state_->num_defaults))
+    slot->tts_values[index] =
+        ExecEvalExpr(state_->defexprs[index], context, &slot->tts_isnull[index]);
+  slot->tts_tableOid = RelationGetRelid(state_->rel);
+  context->ecxt_scantuple = ExecStoreVirtualTuple(slot);
+  const bool result = ExecQual(state_->qualexpr, context);
+  context->ecxt_scantuple = nullptr;
+  ExecDropSingleTupleTableSlot(slot);
+  return result;
 }
 
 bool RowReader::report_error(int sqlstate, const char* message) {

@@ -29,10 +29,12 @@ class RowReader : CopyFromRoutine {
  private:
   // C-style code, as are the methods below.
   static bool read_row(CopyFromState state, ExprContext* context, Datum* values, bool* nulls);
-  // These three save or raise the error of an invalid line, and return false for it.
+  // These four save or raise the error of an invalid line, and return false for it.
   bool split_json_fields();
   bool check_field_count(int field_count);
   bool convert_fields(char** fields, ExprContext* context, Datum* values, bool* nulls);
+  bool check_not_null(ExprContext* context, Datum* values, bool* nulls);
+  bool is_included(ExprContext* context, Datum* values, bool* nulls);
   bool report_error(int sqlstate, const char* message);
   void reject_row();
 
@@ -41,6 +43,8 @@ class RowReader : CopyFromRoutine {
   const CopyFormat& format_;
   RejectTable* const reject_table_;
   const LocateRow locate_row_;
+  // Set at the first NULL for a NOT NULL column.
+  std::optional<bool> has_insert_trigger_;
   // Of the current JSON line.
   std::string texts_;
   std::vector<FieldSpan> spans_;

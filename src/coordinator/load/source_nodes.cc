@@ -51,6 +51,13 @@ void change_source_lock(std::span<const CopySource> sources, LOCKMODE mode,
     call_postgres([&] { change_lock(ExtensionRelationId, key, kSourceFilesSubobject, mode); });
 }
 
+// Both modes are compatible with themselves. The key of a name may be 0 too, which only adds waits.
+void run_with_replacement_lock(LOCKMODE mode, absl::FunctionRef<void()> function) {
+  call_postgres([&] { LockSharedObject(ExtensionRelationId, 0, kSourceFilesSubobject, mode); });
+  function();
+  call_postgres([&] { UnlockSharedObject(ExtensionRelationId, 0, kSourceFilesSubobject, mode); });
+}
+
 std::string replace_node_placeholders(std::string_view text, size_t node_index, size_t node_count) {
   return absl::StrReplaceAll(text, {{kNodeIndexPlaceholder, std::to_string(node_index)},
                                     {kNodeCountPlaceholder, std::to_string(node_count)}});
@@ -137,6 +144,14 @@ void lock_source_files(std::span<const CopySource> sources, LOCKMODE mode) {
 
 void unlock_source_files(std::span<const CopySource> sources, LOCKMODE mode) {
   change_source_lock(sources, mode, UnlockSharedObject);
+}
+
+void run_between_replacements(absl::FunctionRef<void()> list_files) {
+  run_with_replacement_lock(ShareLock, list_files);
+}
+
+void run_replacement(absl::FunctionRef<void()> replace_files) {
+  run_with_replacement_lock(RowExclusiveLock, replace_files);
 }
 
 }  // namespace mpp

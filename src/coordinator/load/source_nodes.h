@@ -2,6 +2,8 @@
 
 // Assigns the files or programs of a COPY with ON_NODES to the data nodes.
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <string_view>
@@ -34,5 +36,11 @@ std::vector<NodeIndex> list_source_nodes(std::span<const CopySource> sources);
 // locks their output_paths while they run. After an error, the abort releases the locks.
 void lock_source_files(std::span<const CopySource> sources, LOCKMODE mode);
 void unlock_source_files(std::span<const CopySource> sources, LOCKMODE mode);
+
+// Calls `list_files` while no export replaces its files. A glob can match
+// the files of any export.
+void run_between_replacements(absl::FunctionRef<void()> list_files);
+// Calls `replace_files` while no glob is listed.
+void run_replacement(absl::FunctionRef<void()> replace_files);
 
 }  // namespace mpp

@@ -80,6 +80,21 @@ LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEn
   return {bytes.size(), line_count, false};
 }
 
+size_t LineEndConverter::read_bytes(ReadFunction read, char* buffer, size_t capacity) {
+  while (const size_t byte_count = read(buffer, capacity)) {
+    const std::string_view bytes(buffer, byte_count);
+    if (!is_enabled_ || (!follows_carriage_return_ && bytes.find('\r') == bytes.npos))
+      return byte_count;
+    size_t kept_count = 0;
+    for (const char byte : bytes) {
+      if (std::exchange(follows_carriage_return_, byte == '\r') && byte == '\n') continue;
+      buffer[kept_count++] = byte == '\r' ? '\n' : byte;
+    }
+    if (kept_count > 0) return kept_count;
+  }
+  return 0;
+}
+
 CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field_bytes,
                          std::string prefix, bool limits_lines)
     : format_(std::move(format)),
@@ -89,6 +104,32 @@ CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field
       buffer_(std::move(prefix)) {}
 
 std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
+  if (parts_.empty()) {
+    std::string lines = read_lines(read);
+    if (lines.empty()) return std::nullopt;
+    if (format_.file_format != FileFormat::kJsonLines)
+      return CopyChunk{std::move(lines), sequence_++, line_end_};
+    split_json_lines(lines);
+  }
+  CopyChunk chunk{std::move(parts_.front()), sequence_++, line_end_};
+  parts_.pop_front();
+  return chunk;
+}
+
+// A missing key takes no byte, so the bytes of a chunk do not bound its values.
+void CopyChunker::split_json_lines(std::string_view lines) {
+  constexpr size_t kMaxValueCount = 256 << 10;
+  const size_t max_line_count = kMaxValueCount / format_.target_columns.size();
+  while (!lines.empty()) {
+    size_t end = 0;
+    for (size_t count = 0; count < max_line_count && end < lines.size(); ++count)
+      end = std::min(lines.find('\n', end), lines.size() - 1) + 1;
+    parts_.emplace_back(lines.substr(0, end));
+    lines.remove_prefix(end);
+  }
+}
+
+std::string CopyChunker::read_lines(ReadFunction read) {
   size_t end = 0;
   for (size_t byte_count = chunk_bytes_; end == 0;
        byte_count = std::min(2 * byte_count, 2 * kMaxLineBytes)) {
@@ -97,13 +138,12 @@ std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
     fill_buffer(read, std::min({byte_count, buffer_.size() + max_field_bytes_ / 2 + chunk_bytes_,
                                 kMaxLineBytes}));
     end = format_.is_binary ? find_binary_chunk_end() : find_text_chunk_end();
-    if (is_at_end_ && buffer_.empty()) return std::nullopt;
+    if (is_at_end_ && buffer_.empty()) return {};
   }
   std::string bytes = std::exchange(buffer_, buffer_.substr(end));
   bytes.resize(end);
   if (!format_.is_csv && !format_.is_binary) apply_end_marker(bytes);
-  if (bytes.empty()) return std::nullopt;
-  return CopyChunk{std::move(bytes), sequence_++, line_end_};
+  return bytes;
 }
 
 void CopyChunker::check_incomplete_line() const {
@@ -143,7 +183,8 @@ void CopyChunker::fill_buffer(ReadFunction read, size_t byte_count) {
   buffer_.reserve(byte_count + kSpareCapacity);
   buffer_.resize(byte_count);
   while (!is_at_end_ && filled_count < byte_count) {
-    const size_t read_count = read(buffer_.data() + filled_count, byte_count - filled_count);
+    const size_t read_count =
+        line_ends_.read_bytes(read, buffer_.data() + filled_count, byte_count - filled_count);
     filled_count += read_count;
     is_at_end_ = read_count == 0;
   }

@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -54,13 +55,25 @@ TupleStatus visit_tuple(std::string_view bytes, uint16_t field_count, size_t& of
   return TupleStatus::kComplete;
 }
 
+// Fills a buffer of the given capacity; returns the byte count, or 0 at the end of the input.
+using ReadFunction = absl::FunctionRef<size_t(char*, size_t)>;
+
+// Reads one input. The lines of FORMAT jsonl may end in different ways, and all get a line feed.
+class LineEndConverter {
+ public:
+  explicit LineEndConverter(FileFormat format) : is_enabled_(format == FileFormat::kJsonLines) {}
+
+  size_t read_bytes(ReadFunction read, char* buffer, size_t capacity);
+
+ private:
+  bool is_enabled_;
+  bool follows_carriage_return_ = false;
+};
+
 // Cuts an input into chunks. Removes a UTF-8 byte order mark, the binary header and the end marker,
 // and terminates the last line.
 class CopyChunker {
  public:
-  // Fills a buffer of the given capacity; returns the byte count, or 0 at the end of the input.
-  using ReadFunction = absl::FunctionRef<size_t(char*, size_t)>;
-
   // `prefix` holds the bytes that were already read from the input. With `limits_lines`,
   // `max_field_bytes` also bounds a line, which a small compressed file can expand to.
   CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field_bytes,
@@ -71,6 +84,9 @@ class CopyChunker {
   std::optional<CopyChunk> read_chunk(ReadFunction read);
 
  private:
+  // Returns an empty string at the end.
+  std::string read_lines(ReadFunction read);
+  void split_json_lines(std::string_view lines);
   void check_incomplete_line() const;
   void fill_buffer(ReadFunction read, size_t byte_count);
   // These two return the length of the next chunk, or 0 if that depends on more input.
@@ -86,6 +102,9 @@ class CopyChunker {
   size_t chunk_bytes_;
   size_t max_field_bytes_;
   bool limits_lines_;
+  LineEndConverter line_ends_{format_.file_format};
+  // The bytes of the next chunks, which precede `buffer_`.
+  std::deque<std::string> parts_;
   // Starts at the beginning of a line.
   std::string buffer_;
   uint64_t sequence_ = 0;

@@ -416,12 +416,20 @@ ParsedChunk parse_parquet_batch(RowGroupReader& reader, uint64_t sequence,
                      .is_continued = row_count > 0};
   Batch rows{.row_count = row_count};
   std::vector<uint8_t> is_deferred(row_count);
+  // Dictionaries let the texts be much larger than Arrow's batch.
+  const auto check_text_bytes = [&](size_t byte_count) {
+    if (byte_count > context.max_value_bytes)
+      throw Error(sqlstate::kOutOfMemory, describe_exceeded_limit(context.max_value_bytes));
+  };
+  size_t column_bytes = 0;
+  size_t line_bytes = 0;
   for (size_t index = 0; index < scan.fields.size() && row_count > 0; ++index) {
     const CopyField& field = scan.fields[index];
     std::optional<Vector> column =
         convert_parquet_column(reader.get_view(index), field, scan.format, is_deferred);
     if (!column) {
       const TokenizedChunk texts = format_column(reader, index, scan.format, is_deferred);
+      check_text_bytes(column_bytes += texts.bytes->size());
       column =
           ColumnConverter(texts, scan.format, {&field, 1}, 0, is_deferred).convert_column(context);
     }
@@ -431,7 +439,9 @@ ParsedChunk parse_parquet_batch(RowGroupReader& reader, uint64_t sequence,
   for (uint32_t row = 0; row < row_count; ++row) lines[row] = {.line_index = row, .row_index = row};
   return select_lines(std::move(rows), std::move(is_deferred), lines, std::move(report), scan,
                       context, [&](const CopyLine& line, std::string& output) {
+                        const size_t offset = output.size();
                         reader.append_line(line.row_index, output);
+                        check_text_bytes(line_bytes += output.size() - offset);
                       });
 }
 

@@ -1,46 +1,116 @@
 #include "execution/load/json_lines.h"
 
 #include <absl/container/inlined_vector.h>
-#include <absl/strings/match.h>
-#include <nlohmann/json.hpp>
+#include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/src.hpp>
 
 #include "execution/load/copy_lines.h"
+#include "formats/column_names.h"
 #include "formats/quoting.h"
 
 namespace mpp {
 namespace {
 
-using Json = nlohmann::json;
+using ParseStatus = boost::system::error_code;
 
-// Receives the events of Json::sax_parse(), which fixes the names of the public methods. Numbers
-// keep their digits.
+// The parser is recursive.
+constexpr size_t kMaxJsonDepth = 1000;
+
+// Receives the events of boost::json::basic_parser, which fixes the names of the constants and of
+// the methods on_*. Numbers keep their digits.
 class FieldCollector {
  public:
+  // NOLINTBEGIN(readability-identifier-naming)
+  static constexpr size_t max_object_size = SIZE_MAX;
+  static constexpr size_t max_array_size = SIZE_MAX;
+  static constexpr size_t max_key_size = SIZE_MAX;
+  static constexpr size_t max_string_size = SIZE_MAX;
+  // NOLINTEND(readability-identifier-naming)
+
   FieldCollector(std::span<const TargetColumn> columns, std::string& texts, FieldSpan* fields)
       : columns_(columns), texts_(texts), fields_(fields), matches_(columns.size()) {
     std::fill_n(fields, columns.size(), FieldSpan{0, FieldSpan::kNullLength});
   }
 
-  bool null() { return depth_ == 1 || add_scalar("null", Scalar::kNull); }
-  bool boolean(bool value) { return add_scalar(value ? "true" : "false"); }
-  // Only a number with a minus sign arrives here.
-  bool number_integer(int64_t value) {
-    return add_scalar(value == 0 ? "-0" : fmt::format_int(value).c_str());
+  static bool on_document_begin(ParseStatus& /*status*/) { return true; }
+  static bool on_document_end(ParseStatus& /*status*/) { return true; }
+  static bool on_comment_part(std::string_view /*text*/, ParseStatus& /*status*/) { return true; }
+  static bool on_comment(std::string_view /*text*/, ParseStatus& /*status*/) { return true; }
+
+  bool on_null(ParseStatus& status) {
+    return set_status(depth_ == 1 || add_scalar("null", Scalar::kNull), status);
   }
-  bool number_unsigned(uint64_t value) { return add_scalar(fmt::format_int(value).c_str()); }
-  bool number_float(double /*value*/, const std::string& text) { return add_scalar(text); }
-  bool string(const std::string& text) { return add_scalar(text, Scalar::kString); }
-  static bool binary(const Json::binary_t& /*value*/) { return false; }
-  bool start_object(size_t /*count*/) { return depth_ == 0 ? ++depth_ > 0 : open_container('{'); }
-  bool start_array(size_t /*count*/) { return open_container('['); }
-  bool end_array() { return close_container(']'); }
-  bool end_object() {
-    if (depth_ > 1) return close_container('}');
+  bool on_bool(bool value, ParseStatus& status) {
+    return set_status(add_scalar(value ? "true" : "false"), status);
+  }
+  bool on_number_part(std::string_view text, ParseStatus& /*status*/) { return add_part(text); }
+  bool on_double(double /*value*/, std::string_view text, ParseStatus& status) {
+    return set_status(add_scalar(join_parts(text), Scalar::kNumber), status);
+  }
+  bool on_int64(int64_t /*value*/, std::string_view text, ParseStatus& status) {
+    return on_double(0, text, status);
+  }
+  bool on_uint64(uint64_t /*value*/, std::string_view text, ParseStatus& status) {
+    return on_double(0, text, status);
+  }
+  bool on_string_part(std::string_view text, size_t /*length*/, ParseStatus& /*status*/) {
+    return add_part(text);
+  }
+  bool on_string(std::string_view text, size_t /*length*/, ParseStatus& status) {
+    return set_status(add_scalar(join_parts(text), Scalar::kString), status);
+  }
+  bool on_key_part(std::string_view text, size_t /*length*/, ParseStatus& /*status*/) {
+    return add_part(text);
+  }
+  bool on_key(std::string_view text, size_t /*length*/, ParseStatus& status) {
+    return set_status(add_key(join_parts(text)), status);
+  }
+  bool on_array_begin(ParseStatus& status) { return set_status(open_container('['), status); }
+  bool on_array_end(size_t /*count*/, ParseStatus& status) {
+    return set_status(close_container(']'), status);
+  }
+  bool on_object_begin(ParseStatus& status) {
+    return set_status(depth_ == 0 ? ++depth_ > 0 : open_container('{'), status);
+  }
+  bool on_object_end(size_t /*count*/, ParseStatus& status) {
+    return set_status(depth_ > 1 ? close_container('}') : check_match(), status);
+  }
+
+  std::optional<std::string> take_error() { return std::move(error_); }
+
+ private:
+  enum class Scalar : uint8_t { kNull, kString, kNumber, kOther };
+  enum class Match : uint8_t { kNone, kOtherCase, kExact };
+
+  bool set_error(std::string message) {
+    error_ = std::move(message);
+    return false;
+  }
+
+  static bool set_status(bool is_valid, ParseStatus& status) {
+    if (!is_valid) status = boost::json::error::syntax;
+    return is_valid;
+  }
+
+  bool add_part(std::string_view text) {
+    parts_ += text;
+    return true;
+  }
+
+  // The result is valid until the next call.
+  std::string_view join_parts(std::string_view last_part) {
+    if (parts_.empty()) return last_part;
+    joined_parts_.swap(parts_.append(last_part));
+    parts_.clear();
+    return joined_parts_;
+  }
+
+  bool check_match() {
     return key_count_ == 0 || std::ranges::max(matches_) != Match::kNone ||
            set_error("no key of the JSON object is the name of a column");
   }
 
-  bool key(const std::string& name) {
+  bool add_key(std::string_view name) {
     if (depth_ == 1) return select_column(name);
     if (!column_) return true;
     add_scalar(name, Scalar::kString);
@@ -49,30 +119,14 @@ class FieldCollector {
     return true;
   }
 
-  bool parse_error(size_t position, const std::string& /*token*/,
-                   const Json::exception& /*error*/) {
-    return set_error(fmt::format("invalid JSON at byte {} of the line", position));
-  }
-
-  std::optional<std::string> take_error() { return std::move(error_); }
-
- private:
-  enum class Scalar : uint8_t { kNull, kString, kOther };
-  enum class Match : uint8_t { kNone, kOtherCase, kExact };
-
-  bool set_error(std::string message) {
-    error_ = std::move(message);
-    return false;
-  }
-
-  bool select_column(const std::string& name) {
+  bool select_column(std::string_view name) {
     size_t index = key_count_++;
     if (index >= columns_.size() || columns_[index].name != name)
       index = std::ranges::find(columns_, name, &TargetColumn::name) - columns_.begin();
     const Match match = index < columns_.size() ? Match::kExact : Match::kOtherCase;
     if (match == Match::kOtherCase) {
       const auto has_name = [&](const std::string& other) {
-        return absl::EqualsIgnoreCase(name, other);
+        return is_equal_ignoring_case(name, other);
       };
       index = std::ranges::find_if(columns_, has_name, &TargetColumn::name) - columns_.begin();
     }
@@ -113,10 +167,15 @@ class FieldCollector {
     if (depth_ == 0) return set_error("the line is not a JSON object");
     if (!column_) return true;
     start_value();
+    const TargetColumn& column = columns_[*column_];
+    const size_t offset = texts_.size();
     texts_ += text;
-    if (kind == Scalar::kString &&
-        (!is_outermost() || columns_[*column_].type == TargetType::kJson))
-      quote_suffix(texts_, texts_.size() - text.size(), Syntax::kJson);
+    // A string in place of a whole array has PostgreSQL's syntax.
+    const bool is_json = !is_outermost() || (column.type == TargetType::kJson &&
+                                             (!column.is_array || array_depth_ > 0));
+    if (kind == Scalar::kString && is_json) quote_suffix(texts_, offset, Syntax::kJson);
+    if (kind == Scalar::kNumber && !is_json)
+      replace_decimal_point(texts_, offset, column.decimal_point);
     return finish_value(kind != Scalar::kNull);
   }
 
@@ -147,6 +206,9 @@ class FieldCollector {
   std::string& texts_;
   FieldSpan* const fields_;
   absl::InlinedVector<Match, 64> matches_;
+  // Of the current key, string or number.
+  std::string parts_;
+  std::string joined_parts_;
   size_t key_count_ = 0;
   // Unset while the value of another key is skipped.
   std::optional<size_t> column_;
@@ -174,9 +236,17 @@ void append_json_value(std::string_view text, std::string& output) {
 std::optional<std::string> split_json_line(std::string_view line,
                                            std::span<const TargetColumn> columns,
                                            std::string& texts, FieldSpan* fields) {
-  FieldCollector collector(columns, texts, fields);
-  Json::sax_parse(line, &collector);
-  return collector.take_error();
+  boost::json::parse_options options;
+  options.max_depth = kMaxJsonDepth;
+  options.numbers = boost::json::number_precision::none;
+  boost::json::basic_parser<FieldCollector> parser(options, columns, texts, fields);
+  ParseStatus status;
+  const size_t byte_count = parser.write_some(/*more=*/false, line.data(), line.size(), status);
+  if (!status && byte_count == line.size()) return std::nullopt;
+  if (std::optional<std::string> error = parser.handler().take_error()) return error;
+  if (status == boost::json::error::too_deep)
+    return fmt::format("the JSON value has more than {} levels", kMaxJsonDepth);
+  return fmt::format("invalid JSON at byte {} of the line", byte_count + 1);
 }
 
 TokenizedChunk tokenize_json_lines(CopyChunk chunk, const CopyFormat& format) {
