@@ -19,9 +19,11 @@ extern "C" {
 #include "parser/parsetree.h"
 #include "rewrite/rewriteHandler.h"
 #include "rewrite/rewriteManip.h"
+#include "storage/lmgr.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/catcache.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
@@ -45,6 +47,13 @@ FuncExpr* get_call(const RangeTblEntry& entry) {
   return as<FuncExpr>(linitial_node(RangeTblFunction, entry.functions)->funcexpr);
 }
 
+// `function` is a row of pg_proc.
+bool is_change_function(HeapTuple function) {
+  return as<FormData_pg_proc>(GETSTRUCT(function))->prolang == ClanguageId &&
+         std::string_view(TextDatumGetCString(
+             SysCacheGetAttrNotNull(PROCOID, function, Anum_pg_proc_prosrc))) == "mpp_get_changes";
+}
+
 // Returns the three positional arguments if `node` is a call of mpp.get_changes, else NIL.
 List* find_call_arguments(Node* node) {
   const auto* call = as<FuncExpr>(node);
@@ -52,9 +61,7 @@ List* find_call_arguments(Node* node) {
   HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(call->funcid));
   if (function == nullptr) return NIL;
   List* arguments = NIL;
-  if (as<FormData_pg_proc>(GETSTRUCT(function))->prolang == ClanguageId &&
-      std::string_view(TextDatumGetCString(
-          SysCacheGetAttrNotNull(PROCOID, function, Anum_pg_proc_prosrc))) == "mpp_get_changes") {
+  if (is_change_function(function)) {
     arguments =
         expand_function_arguments(copy_node(call->args), false, call->funcresulttype, function);
   }
@@ -71,17 +78,15 @@ List* find_change_arguments(const RangeTblEntry& entry) {
 
 bool collect_calls(Node* node, void* context) {
   if (node == nullptr) return false;
-  if (!IsA(node, Query)) return expression_tree_walker_impl(node, collect_calls, context);
   auto& calls = *as<ChangeCalls>(context);
+  if (const List* arguments = find_call_arguments(node)) {
+    calls.function_oid = as<FuncExpr>(node)->funcid;
+    calls.row_type_oids = lappend_oid(calls.row_type_oids, exprType(as_node(linitial(arguments))));
+  }
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, collect_calls, context);
   const CmdType command = as<Query>(node)->commandType;
   calls.has_row_rechecks |=
       (command != CMD_SELECT && command != CMD_INSERT) || as<Query>(node)->rowMarks != NIL;
-  foreach_node(RangeTblEntry, entry, as<Query>(node)->rtable) {
-    const List* arguments = find_change_arguments(*entry);
-    if (arguments == NIL) continue;
-    calls.function_oid = get_call(*entry)->funcid;
-    calls.row_type_oids = lappend_oid(calls.row_type_oids, exprType(as_node(linitial(arguments))));
-  }
   return query_tree_walker_impl(as<Query>(node), collect_calls, context, QTW_IGNORE_JOINALIASES);
 }
 
@@ -213,7 +218,7 @@ bool expand_calls(Node* node, void* context) {
   return false;
 }
 
-// The tables whose row types this session has passed to mpp.get_changes.
+// The tables whose row types this session has passed to mpp.get_changes, or selected a field of.
 absl::NoDestructor<absl::flat_hash_set<Oid>> tracked_table_oids;
 uint32 tracked_function_hash = 0;
 
@@ -222,22 +227,87 @@ uint32 hash_function_oid(Oid function_oid) {
 }
 
 // Invalidates all cached statements that call mpp.get_changes.
+void invalidate_calls() { CallSyscacheCallbacks(PROCOID, tracked_function_hash); }
+
 void handle_table_invalidation(Datum /*argument*/, Oid table_oid) {
-  if (tracked_table_oids->contains(table_oid))
-    CallSyscacheCallbacks(PROCOID, tracked_function_hash);
+  if (tracked_table_oids->contains(table_oid)) invalidate_calls();
 }
 
+void track_row_type(Oid row_type_oid, Oid function_oid) {
+  if (function_oid == InvalidOid) return;
+  tracked_function_hash = hash_function_oid(function_oid);
+  const Oid table_oid = get_typ_typrelid(row_type_oid);
+  if (tracked_table_oids->empty()) CacheRegisterRelcacheCallback(handle_table_invalidation, 0);
+  call_cpp([&] { tracked_table_oids->insert(table_oid); });
+}
+
+// Returns InvalidOid in a database without the extension.
+Oid find_change_function() {
+  CatCList* functions = SearchSysCacheList1(PROCNAMEARGSNSP, CStringGetDatum("get_changes"));
+  Oid function_oid = InvalidOid;
+  for (CatCTup* member : std::span(&functions->members[0], functions->n_members)) {
+    if (is_change_function(&member->tuple))
+      function_oid = as<FormData_pg_proc>(GETSTRUCT(&member->tuple))->oid;
+  }
+  ReleaseSysCacheList(functions);
+  return function_oid;
+}
+
+Oid get_row_type(const FieldSelect& field) { return exprType(as_node(field.arg)); }
+
+// The row of a selected field may come from a call in a view, which the rewriter has yet to expand.
 bool track_calls(Node* node, void* context) {
   if (node == nullptr) return false;
   if (IsA(node, Query))
     return query_tree_walker_impl(as<Query>(node), track_calls, context, QTW_IGNORE_JOINALIASES);
-  if (const List* arguments = find_call_arguments(node)) {
-    const Oid table_oid = get_typ_typrelid(exprType(as_node(linitial(arguments))));
-    tracked_function_hash = hash_function_oid(as<FuncExpr>(node)->funcid);
-    if (tracked_table_oids->empty()) CacheRegisterRelcacheCallback(handle_table_invalidation, 0);
-    call_cpp([&] { tracked_table_oids->insert(table_oid); });
-  }
+  if (const List* arguments = find_call_arguments(node))
+    track_row_type(exprType(as_node(linitial(arguments))), as<FuncExpr>(node)->funcid);
+  if (IsA(node, FieldSelect))
+    track_row_type(get_row_type(*as<FieldSelect>(node)), find_change_function());
   return expression_tree_walker_impl(node, track_calls, context);
+}
+
+// Returns whether `node` selects a field of one of the row types in `context`, with another
+// definition than the column has.
+bool has_outdated_field(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query)) {
+    return query_tree_walker_impl(as<Query>(node), has_outdated_field, context,
+                                  QTW_IGNORE_JOINALIASES);
+  }
+  const auto* field = as<FieldSelect>(node);
+  if (IsA(node, FieldSelect) && list_member_oid(as<List>(context), get_row_type(*field))) {
+    HeapTuple row = SearchSysCacheCopyAttNum(get_typ_typrelid(get_row_type(*field)), field->fieldnum);
+    if (row == nullptr) return true;
+    const auto* column = as<FormData_pg_attribute>(GETSTRUCT(row));
+    if (column->atttypid != field->resulttype || column->atttypmod != field->resulttypmod ||
+        column->attcollation != field->resultcollid)
+      return true;
+  }
+  return expression_tree_walker_impl(node, has_outdated_field, context);
+}
+
+// The parser resolves NULL::table_name and its fields without a lock on the table. A scan with a
+// stale field would read the column's values as another type.
+void lock_row_types(Query* statement, const ChangeCalls& calls) {
+  List* locked_type_oids = NIL;
+  bool is_dropped = false;
+  foreach_oid(type_oid, calls.row_type_oids) {
+    track_row_type(type_oid, calls.function_oid);
+    if (const Oid table_oid = get_typ_typrelid(type_oid)) {
+      LockRelationOid(table_oid, AccessShareLock);
+      locked_type_oids = lappend_oid(locked_type_oids, type_oid);
+    }
+    is_dropped |= !SearchSysCacheExists1(TYPEOID, ObjectIdGetDatum(type_oid));
+  }
+  if (!is_dropped && !has_outdated_field(as_node(statement), locked_type_oids)) return;
+  invalidate_calls();
+  ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+          errmsg("could not serialize access due to concurrent DDL on the row_type of "
+                 "mpp.get_changes"),
+          errdetail("The table or a selected column was dropped or altered after the statement "
+                    "was parsed."),
+          errhint("Retry the transaction."));
 }
 
 }  // namespace
@@ -250,7 +320,9 @@ void track_row_types(Query* statement) {
 Oid expand_change_calls(Query* statement) {
   ChangeCalls calls;
   collect_calls(as_node(statement), &calls);
-  if (calls.function_oid != InvalidOid) expand_calls(as_node(statement), &calls);
+  if (calls.function_oid == InvalidOid) return InvalidOid;
+  lock_row_types(statement, calls);
+  expand_calls(as_node(statement), &calls);
   return calls.function_oid;
 }
 

@@ -12,8 +12,8 @@ extern "C" {
 namespace mpp {
 
 // Expands the calls whose arguments are constant during an execution. The other calls, and those
-// that must fail, remain. Returns the function's OID, or InvalidOid if `statement` has no call in
-// FROM.
+// that must fail, remain. Locks the tables of all calls, and raises 40001 if the statement was
+// parsed with other columns. Returns the function's OID, or InvalidOid if `statement` has no call.
 Oid expand_change_calls(Query* statement);
 
 // Makes the plan cache repeat the parse analysis of `statement` after DDL on a table whose changes
