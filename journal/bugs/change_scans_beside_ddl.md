@@ -33,6 +33,5 @@ makes its opposite check at every isolation level.
 | Raise 55000 if the snapshot lists the constraint's `xmin` as unfinished | Rejected: retained snapshots list no subtransactions |
 | Raise 55000 unless the constraint's `xmin` precedes the snapshot's `xmin` | Chosen |
 
-The check also refuses valid rows, and a snapshot that was created while a writer older than the constraint was open.
-It reads the raw `xmin`, because a frozen catalog row can be newer than a retained snapshot. After 2^32 transactions, an old
-constraint can therefore appear new until the consumer takes its next snapshot.
+The check also refuses valid rows. It reads the raw `xmin`, because a frozen catalog row can be newer than a retained snapshot.
+A snapshot now also [records the constraints that it sees](old_domain_blocks_snapshot.md).

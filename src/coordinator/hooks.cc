@@ -34,6 +34,9 @@
 #include "coordinator/failover/replay_wait.h"
 #include "coordinator/failover/result_gate.h"
 #include "coordinator/failover/tablespace_check.h"
+#include "coordinator/history/partition_reads.h"
+#include "coordinator/history/past_table.h"
+#include "coordinator/history/retired_storages.h"
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_statement.h"
 #include "coordinator/load/insert_select.h"
@@ -124,6 +127,7 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
   query = simplify_concurrent_refresh(query);
   const Oid change_function_oid = expand_change_calls(query);
   const ViewDependencies views = expand_incremental_views(query);
+  check_past_groupings(query);
   push_down_target_list(query);
   PlannedStmt* plan = plan_for_parameters(parameters, [&] {
     return plan_with_repeated_functions(query, [&] {
@@ -135,6 +139,7 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
   if (change_function_oid != InvalidOid) add_change_dependencies(plan, change_function_oid);
   plan->relationOids = list_concat(plan->relationOids, views.relation_oids);
   plan->dependsOnRole |= views.relation_oids != NIL;
+  check_past_plan(plan);
   return plan;
 }
 
@@ -153,7 +158,7 @@ void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
   call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
   refuse_unexpanded_view(*root->parse, static_cast<int>(relation->relid));
   hide_index_scans(relation_oid, relation);
-  hide_current_constraints(relation_oid, relation);
+  hide_current_constraints(*root->parse, relation_oid, relation);
   if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid);
 }
 
@@ -181,6 +186,7 @@ void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
   register_held_snapshots();
   prepare_past_query(*query);
+  note_partition_reads(*query);
   // Partition pruning calls stable functions.
   track_statement_run(query->snapshot, [&] {
     get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
@@ -270,7 +276,10 @@ void run_postgres_utility(UtilityCall call) {
   register_held_snapshots();
 }
 
-void run_table_ddl(UtilityCall call) { run_ddl_statement(call, run_postgres_utility); }
+void run_table_ddl(UtilityCall call) {
+  run_ddl_statement(
+      call, [](UtilityCall last_call) { record_column_rename(last_call, run_postgres_utility); });
+}
 
 void run_adapted_utility(UtilityCall original_call) {
   adapt_restored_statement(original_call, [](UtilityCall adapted_call) {
@@ -292,6 +301,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
   request_utility_confirmation(plan);
   refuse_shared_tablespace(*plan);
   prepare_past_utility(plan->utilityStmt);
+  note_snapshot_import(plan->utilityStmt);
   call_cpp(prepare_for_utility_statement);
   prepare_scans_for_ddl(plan->utilityStmt);
   track_utility_run(plan->utilityStmt, [&] {
@@ -310,12 +320,14 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
     request_function_confirmation(object_oid);
     note_function_initialization(object_oid);
     note_random_seed(object_oid);
+    prevent_past_writes();
   }
   if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
   check_internal_access(access, object_oid);
   note_object_access(access, class_oid, object_oid, column_number);
   if (class_oid != RelationRelationId || column_number != 0) return;
   if (access == OAT_POST_CREATE) update_local_label(object_oid);
+  if (access == OAT_DROP) call_cpp([&] { record_table_drop(object_oid); });
   note_derived_relation_access(access, object_oid);
 }
 
@@ -345,6 +357,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       unregister_transaction_snapshots();
       reset_replay_wait();
       reset_time_travel();
+      reset_partition_reads();
       signal_transaction_end(event == XACT_EVENT_COMMIT);
   }
 }

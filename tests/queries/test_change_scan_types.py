@@ -35,7 +35,7 @@ def ledger(cluster, connection):
 COLUMN_CHANGES = [
     ("max((data).amount)", "ALTER amount TYPE numeric(12, 2) USING 12.34", "12.34"),
     ("max((data).amount)", "ALTER amount TYPE bigint USING 3000000000", "3000000000"),
-    ("max((data).account)", "ALTER account TYPE bigint USING 4711", "4711"),
+    ("max((data).account::int)", "ALTER account TYPE bigint USING 4711", "4711"),
     ("min((data).account || 'a') < '77B'", 'ALTER account TYPE text COLLATE "en-x-icu"', "true"),
     ("max((data).note::varchar(5))", "ALTER note TYPE varchar(9) USING '123456789'", "12345"),
     ("max((data).note)", "DROP note, ADD note text DEFAULT 'new'", "new"),

@@ -326,11 +326,12 @@ def test_invalid_arguments_are_refused(session):
         CREATE TABLE events_local PARTITION OF events FOR VALUES FROM (50) TO (60) USING heap;
         CREATE TABLE unpartitioned (LIKE items) PARTITION BY LIST (id)""")
     create_snapshot(session, "next")
-    assert fetch_changes(session, "unpartitioned") == []
+    assert fetch_changes(session, "unpartitioned", "'next'") == []
     for arguments, error in [
         ("NULL::items, 'missing'", errors.UndefinedObject),
         ("NULL::items, 'base', 'missing'", errors.UndefinedObject),
         ("NULL::unpartitioned, 'missing'", errors.UndefinedObject),
+        ("NULL::unpartitioned, 'base'", errors.ObjectNotInPrerequisiteState),
         ("NULL::items, NULL", errors.NullValueNotAllowed),
         ("NULL::items, 'next', 'base'", errors.InvalidParameterValue),
         ("NULL::local_items, 'base'", errors.FeatureNotSupported),

@@ -123,6 +123,9 @@ def test_named_snapshot_outlives_its_transaction_status_and_a_wraparound(start_c
     cluster = start_cluster(1)
     cluster.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
     create_accounts(cluster)
+    cluster.execute("""
+        CREATE DOMAIN cents AS int CHECK (VALUE > 0);
+        CREATE TABLE fees (id int PRIMARY KEY, amount cents); INSERT INTO fees VALUES (1, 5)""")
 
     def freeze_all_ids():
         vacuum_all_databases(cluster, "VACUUM FREEZE")
@@ -140,6 +143,12 @@ def test_named_snapshot_outlives_its_transaction_status_and_a_wraparound(start_c
         " (SELECT min((data).balance) FROM mpp.get_changes(NULL::accounts, name))"
         " FROM mpp.snapshots ORDER BY name"
     ) == [(str(index), True, index) for index in range(3)]
+    # The raw xmin of both constraints is now also that of a transaction after the last snapshot.
+    session = cluster.connect()
+    session.execute("SET mpp.read_as_of = '2'")
+    assert session.execute("SELECT id, amount FROM fees GROUP BY id").fetchall() == [(1, 5)]
+    session.execute("SET mpp.read_as_of = '0'")
+    assert session.execute("TABLE fees").fetchall() == [(1, 5)]
 
 
 def test_savepoint_gets_an_id_during_the_wraparound_warning(start_cluster):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <roaring/roaring64map.hh>
 #include "coordinator/access/page_functions.h"
+#include "coordinator/derived/catalog/derived_lookup.h"
 
 #include "coordinator/access/event_rewrite.h"
 #include "coordinator/access/open_readers.h"
@@ -261,7 +262,8 @@ void drop_table_storage(Relation relation) {
   const Oid original_oid = relation->rd_rel->relrewrite;
   const Oid table_oid = original_oid != InvalidOid ? original_oid : relation->rd_id;
   const StorageId storage_id = read_storage_id(relation);
-  const bool has_history = !RelationUsesLocalBuffers(relation) &&
+  // The storage of an incremental view is empty.
+  const bool has_history = !RelationUsesLocalBuffers(relation) && !is_derived_table(table_oid) &&
                            !call_postgres([&] { return is_storage_table(table_oid); });
   drop_storages({storage_id}, read_placement_labels(table_oid, 0).is_replicated,
                 has_history && try_record_retired_storage(table_oid, storage_id));

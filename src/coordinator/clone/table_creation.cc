@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/clone/stored_expressions.h"
 #include "coordinator/ddl/statement_attempt.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "postgres/postgres_objects.h"
@@ -32,33 +33,31 @@ void alter_clone(Oid table_oid, const std::string& action) {
   call_postgres([&] { alter_table(table_oid, action.c_str()); });
 }
 
-// Turns a violated constraint (class 23) or a reference to a missing object into a warning.
-void run_optional_step(const std::string& description, absl::FunctionRef<void()> step) {
+void report_omission(const std::string& description, const std::string& reason = {}) {
+  call_postgres([&] {
+    ereport(WARNING, errmsg("the clone lacks %s", description.c_str()),
+            reason.empty() ? 0 : errdetail_internal("%s", reason.c_str()));
+  });
+}
+
+// A constraint's function can raise any error for a past row. These are due to the cluster or to
+// other sessions instead, so a retry may succeed.
+bool is_operational_error(std::string_view code) {
+  constexpr std::string_view kPrefixes[] = {"08", "40", "53",    "55P03", "57",
+                                            "58", "72", "XX001", "XX002"};
+  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return code.starts_with(prefix); });
+}
+
+// Turns any other error into a warning, and then returns false.
+bool try_optional_step(const std::string& description, absl::FunctionRef<void()> step) {
   try {
     run_in_subtransaction(step);
+    return true;
   } catch (const Error& error) {
-    const ErrorInfo& info = error.get_info();
-    if (!info.sqlstate.starts_with("23") && !info.sqlstate.starts_with("42") &&
-        info.sqlstate != sqlstate::kInternalError)
-      throw;
-    call_postgres([&] {
-      ereport(WARNING, errmsg("the clone lacks %s", description.c_str()),
-              errdetail_internal("%s", info.message.c_str()));
-    });
+    if (is_operational_error(error.get_info().sqlstate)) throw;
+    report_omission(description, error.get_info().message);
+    return false;
   }
-}
-
-Node* parse_expression(const std::string& text) {
-  return call_postgres([&] { return static_cast<Node*>(stringToNode(text.c_str())); });
-}
-
-// The expression's column numbers are also those of the new table.
-std::string format_expression(const std::string& text, Oid table_oid) {
-  Node* expression = parse_expression(text);
-  return call_postgres([&] {
-    return deparse_expression(expression, deparse_context_for(get_rel_name(table_oid), table_oid),
-                              false, false);
-  });
 }
 
 std::string format_columns(const TableDefinition& table, const std::vector<ColumnNumber>& numbers) {
@@ -67,31 +66,27 @@ std::string format_columns(const TableDefinition& table, const std::vector<Colum
   });
 }
 
-// `table_oid` is needed only for CHECK.
-std::string format_constraint(const TableDefinition& table, const ConstraintDefinition& constraint,
-                              Oid table_oid = InvalidOid) {
+// For every kind but CHECK.
+std::string format_constraint(const TableDefinition& table,
+                              const ConstraintDefinition& constraint) {
   const std::string columns = format_columns(table, constraint.columns);
-  switch (constraint.kind) {
-    case CONSTRAINT_NOTNULL:
-      return fmt::format("NOT NULL {}", columns);
-    case CONSTRAINT_PRIMARY:
-      return fmt::format("PRIMARY KEY ({})", columns);
-    case CONSTRAINT_UNIQUE:
-      return fmt::format("UNIQUE NULLS {} ({})",
-                         constraint.are_nulls_distinct ? "DISTINCT" : "NOT DISTINCT", columns);
-    default:
-      return fmt::format("CONSTRAINT {} CHECK ({})", quote_name(constraint.name),
-                         format_expression(constraint.expression, table_oid));
-  }
+  if (constraint.kind == CONSTRAINT_NOTNULL)
+    return fmt::format("NOT NULL {}{}", columns, constraint.is_validated ? "" : " NOT VALID");
+  const char* unique = constraint.are_nulls_distinct ? "UNIQUE" : "UNIQUE NULLS NOT DISTINCT";
+  return fmt::format("{} ({}{}){}{}",
+                     constraint.kind == CONSTRAINT_PRIMARY ? "PRIMARY KEY" : unique, columns,
+                     constraint.has_period ? " WITHOUT OVERLAPS" : "",
+                     constraint.is_deferrable ? " DEFERRABLE" : "",
+                     constraint.is_deferred ? " INITIALLY DEFERRED" : "");
 }
 
-// A generation expression can be formatted only once the table exists.
+// A generation expression can be stored only once the table exists.
 std::string format_column(const ColumnDefinition& column) {
   std::string text =
       fmt::format("{} {}", quote_name(column.name), call_postgres([&] {
                     return format_type_with_typemod(column.type_oid, column.type_modifier);
                   }));
-  if (column.collation_oid != InvalidOid)
+  if (column.collation_oid != InvalidOid && !has_lost_collation(column))
     text +=
         fmt::format(" COLLATE {}",
                     call_postgres([&] { return generate_collation_name(column.collation_oid); }));
@@ -136,10 +131,8 @@ std::vector<std::string> create_table(const std::string& name, const TableDefini
       elements.push_back(dropped_names.back() + " integer");
     }
   }
-  for (const ConstraintDefinition& constraint : constraints) {
-    if (constraint.kind != CONSTRAINT_CHECK)
-      elements.push_back(format_constraint(table, constraint));
-  }
+  for (const ConstraintDefinition& constraint : constraints)
+    elements.push_back(format_constraint(table, constraint));
   const std::string statement =
       fmt::format("CREATE TABLE {} ({}) USING {} {}", name, absl::StrJoin(elements, ", "),
                   kAccessMethodName, format_options(table));
@@ -151,29 +144,50 @@ std::vector<std::string> create_table(const std::string& name, const TableDefini
   return dropped_names;
 }
 
-void set_expression(Oid table_oid, const ColumnDefinition& column) {
-  const auto set_as = [&](std::string_view keywords) {
-    alter_clone(table_oid, fmt::format("ALTER {} SET {} ({})", quote_name(column.name), keywords,
-                                       format_expression(column.expression, table_oid)));
-  };
-  if (column.generation_kind != 0) return set_as("EXPRESSION AS");
-  run_optional_step(fmt::format(R"(the default of column "{}")", column.name), [&] {
+void add_column_expression(Oid table_oid, const TableDefinition& table, AttrNumber number) {
+  const ColumnDefinition& column = table.columns.at(number - 1);
+  const bool is_virtual = column.generation_kind == ATTRIBUTE_GENERATED_VIRTUAL;
+  const bool is_default = column.generation_kind == 0;
+  const char* part = is_default ? "the default of" : "the generation expression of";
+  const auto store_expression = [&] {
+    Node* expression = restore_expression(column.expression, table_oid, table);
     // The sequence of a serial column is dropped with its table.
-    if (has_descendant(parse_expression(column.expression), [](Node* node, Index) {
+    if (is_default && has_descendant(expression, [](Node* node, Index) {
           return IsA(node, Const) && castNode(Const, node)->consttype == REGCLASSOID;
-        })) {
-      constexpr std::string_view kInvalidColumnDefinition = "42611";
-      throw Error(kInvalidColumnDefinition, "It refers to a sequence or another relation.");
-    }
-    set_as("DEFAULT");
-  });
+        }))
+      throw Error(sqlstate::kFeatureNotSupported, "It refers to a sequence or another relation.");
+    store_column_expression(table_oid, number, expression);
+  };
+  const std::string description =
+      fmt::format(R"({} column "{}")", is_virtual ? "the virtual" : part, column.name);
+  if (try_optional_step(description, store_expression) || is_default) return;
+  // A stored column keeps its values.
+  const std::string name = quote_name(column.name);
+  alter_clone(table_oid, is_virtual ? "DROP " + name : "ALTER " + name + " DROP EXPRESSION");
 }
 
-void add_constraint(Oid table_oid, const TableDefinition& table,
-                    const ConstraintDefinition& constraint) {
-  run_optional_step(fmt::format(R"(constraint "{}")", constraint.name), [&] {
-    alter_clone(table_oid, "ADD " + format_constraint(table, constraint, table_oid));
+std::string describe_constraint(const ConstraintDefinition& constraint) {
+  return fmt::format(R"(constraint "{}")", constraint.name);
+}
+
+// The untrusted constraints are added last, since planning a validation may simplify the others.
+void add_checks(Oid table_oid, const TableDefinition& table, Gxid xmin) {
+  std::vector<std::pair<const ConstraintDefinition*, Node*>> checks;
+  for (const ConstraintDefinition& constraint : table.constraints) {
+    if (constraint.kind != CONSTRAINT_CHECK) continue;
+    try_optional_step(describe_constraint(constraint), [&] {
+      checks.emplace_back(&constraint, restore_expression(constraint.expression, table_oid, table));
+    });
+  }
+  std::ranges::stable_partition(checks, [&](const auto& check) {
+    return is_trusted_expression(check.second, table.owner_oid);
   });
+  for (const auto& [constraint, expression] : checks) {
+    try_optional_step(describe_constraint(*constraint), [&] {
+      add_check(table_oid, *constraint, expression,
+                constraint->is_validated && constraint->creator_gxid >= xmin, table.owner_oid);
+    });
+  }
 }
 
 // This follows every statement that may rewrite the table, which would discard the missing values.
@@ -194,8 +208,9 @@ void describe_stored_rows(Oid table_oid, const TableDefinition& definition) {
 Oid create_defined_table(RangeVar* name, TableDefinition& definition, Gxid xmin) {
   std::vector<ConstraintDefinition> valid_constraints;
   for (ConstraintDefinition& constraint : std::exchange(definition.constraints, {})) {
-    const bool is_valid =
-        constraint.creator_gxid < xmin && fits_placement(constraint, definition.placement);
+    const bool is_valid = constraint.kind != CONSTRAINT_CHECK && constraint.is_plain() &&
+                          constraint.creator_gxid < xmin &&
+                          fits_placement(constraint, definition.placement);
     (is_valid ? valid_constraints : definition.constraints).push_back(std::move(constraint));
   }
   const Oid schema_oid = call_postgres([&] { return RangeVarGetCreationNamespace(name); });
@@ -207,19 +222,26 @@ Oid create_defined_table(RangeVar* name, TableDefinition& definition, Gxid xmin)
   const Oid table_oid = call_postgres([&] { return get_relname_relid(name->relname, schema_oid); });
   if (!dropped_names.empty())
     alter_clone(table_oid, "DROP " + absl::StrJoin(dropped_names, ", DROP "));
-  for (const ColumnDefinition& column : definition.columns) {
-    if (!column.expression.empty()) set_expression(table_oid, column);
-  }
-  for (const ConstraintDefinition& constraint : valid_constraints) {
-    if (constraint.kind == CONSTRAINT_CHECK) add_constraint(table_oid, definition, constraint);
-  }
   describe_stored_rows(table_oid, definition);
   return table_oid;
 }
 
-void add_remaining_constraints(Oid table_oid, const TableDefinition& definition) {
-  for (const ConstraintDefinition& constraint : definition.constraints)
-    add_constraint(table_oid, definition, constraint);
+void complete_defined_table(Oid table_oid, const TableDefinition& definition, Gxid xmin) {
+  for (AttrNumber number = 0; const ColumnDefinition& column : definition.columns) {
+    ++number;
+    if (has_lost_collation(column))
+      report_omission(fmt::format(R"(the collation of column "{}")", column.name),
+                      "It was dropped.");
+    if (!column.expression.empty()) add_column_expression(table_oid, definition, number);
+  }
+  for (const ConstraintDefinition& constraint : definition.constraints) {
+    if (constraint.kind == CONSTRAINT_CHECK) continue;
+    try_optional_step(describe_constraint(constraint), [&] {
+      alter_clone(table_oid, "ADD " + format_constraint(definition, constraint));
+    });
+  }
+  add_checks(table_oid, definition, xmin);
+  for (const std::string& description : definition.omitted_objects) report_omission(description);
 }
 
 }  // namespace mpp

@@ -8,11 +8,11 @@
 namespace mpp {
 
 // Creates an empty table that can read the segments of the defined one: it has the same column
-// numbers, missing values and placement. It also gets the defaults, and those constraints that hold
+// numbers, missing values and placement. It also gets the keys and NOT NULL constraints that hold
 // in a snapshot with `xmin`; these are removed from `definition`. Returns the table's oid.
 Oid create_defined_table(RangeVar* name, TableDefinition& definition, Gxid xmin);
 
-// Adds and validates definition.constraints. One that the rows violate causes only a warning.
-void add_remaining_constraints(Oid table_oid, const TableDefinition& definition);
+// Adds the rest of `definition` once the table has its rows, and names each omission in a warning.
+void complete_defined_table(Oid table_oid, const TableDefinition& definition, Gxid xmin);
 
 }  // namespace mpp

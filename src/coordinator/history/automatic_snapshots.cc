@@ -9,6 +9,8 @@
 #include "postgres/error_boundary.h"
 
 extern "C" {
+#include "nodes/miscnodes.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
@@ -23,6 +25,17 @@ namespace {
 // period's changes. See journal/read-as-of.md.
 int retention_seconds = 0;
 int interval_milliseconds = 60'000;
+
+std::string format_automatic_name(absl::Time time) {
+  return absl::FormatTime("auto_%Y%m%d_%H%M%E3S", time, absl::UTCTimeZone());
+}
+
+bool has_automatic_form(const std::string& name) {
+  return std::ranges::equal(
+      name, format_automatic_name(absl::UnixEpoch()), [](char left, char right) {
+        return left == right || (absl::ascii_isdigit(left) && absl::ascii_isdigit(right));
+      });
+}
 
 std::string format_time(TimestampTz time) {
   return call_postgres([&] { return timestamptz_to_str(time); });
@@ -47,6 +60,44 @@ std::optional<NodeIndex> find_node_short_of_space() {
     if (usage.retained_bytes > usage.usable_bytes) return node_index;
   }
   return std::nullopt;
+}
+
+// PostgreSQL would also read a misspelled or dropped name such as "yesterday" as a timestamp.
+bool has_timestamp_form(const std::string& reference) {
+  return !reference.empty() && absl::ascii_isdigit(reference.front()) &&
+         reference.find_first_of("-/:") != std::string::npos;
+}
+
+// Returns nullopt for invalid input if `errors` is set, and throws otherwise.
+std::optional<TimestampTz> parse_time(const std::string& text, ErrorSaveContext* errors) {
+  Datum time = 0;
+  const bool is_valid = call_postgres([&] {
+    return DirectInputFunctionCallSafe(timestamptz_in, pstrdup(text.c_str()), InvalidOid, -1,
+                                       reinterpret_cast<Node*>(errors), &time);
+  });
+  return is_valid ? std::optional(DatumGetTimestampTz(time)) : std::nullopt;
+}
+
+std::optional<TimestampTz> try_parse_time(const std::string& name) {
+  ErrorSaveContext errors{T_ErrorSaveContext};
+  return has_timestamp_form(name) ? parse_time(name, &errors) : std::nullopt;
+}
+
+// Any role with mpp.create_snapshot could otherwise choose the rows that another role restores.
+void check_name_is_unambiguous(const SnapshotEntry& named, Snapshot reader) {
+  const std::optional<TimestampTz> time = try_parse_time(named.key.name);
+  if (!time || call_postgres([&] {
+        return superuser_arg(named.owner_oid) ||
+               is_member_of_role_nosuper(GetUserId(), named.owner_oid);
+      }))
+    return;
+  const SnapshotEntries entries = list_retained_snapshots(SnapshotKind::kAutomatic, reader);
+  if (entries.empty() || entries.front().creation_time > *time) return;
+  constexpr std::string_view kAmbiguousAlias = "42P09";
+  throw Error(kAmbiguousAlias,
+              fmt::format(R"("{}" is both a timestamp and the name of another role's snapshot)",
+                          named.key.name),
+              {}, "To select the automatic snapshot, write the timestamp in another form.");
 }
 
 void write_automatic_snapshots(RowWriter write_row) {
@@ -74,12 +125,11 @@ std::chrono::milliseconds get_history_interval() {
 }
 
 void create_automatic_snapshot() {
-  const std::string name =
-      absl::FormatTime("auto_%Y%m%d_%H%M%E3S", absl::Now(), absl::UTCTimeZone());
+  const std::string name = format_automatic_name(absl::Now());
   create_retained_snapshot({MyDatabaseId, SnapshotKind::kAutomatic, name}, GetActiveSnapshot());
 }
 
-void expire_automatic_snapshots() {
+void expire_automatic_snapshots(bool is_retained) {
   const SnapshotEntries entries =
       list_retained_snapshots(SnapshotKind::kAutomatic, GetActiveSnapshot());
   const TimestampTz now = GetCurrentTimestamp();
@@ -90,7 +140,7 @@ void expire_automatic_snapshots() {
     const TimestampTz end_time =
         index + 1 < entries.size() ? entries[index + 1].creation_time : now;
     const int64_t period = get_period_microseconds(now - entry.creation_time);
-    if (!is_history_retained() || now - end_time > retention_seconds * USECS_PER_SEC ||
+    if (!is_retained || now - end_time > retention_seconds * USECS_PER_SEC ||
         (!kept_entries.empty() &&
          kept_entries.back()->creation_time / period == entry.creation_time / period)) {
       drop_latest_snapshot(entry.key);
@@ -114,18 +164,31 @@ void expire_automatic_snapshots() {
   });
 }
 
+void check_name_is_unreserved(const std::string& name) {
+  constexpr std::string_view kReservedName = "42939";
+  const bool is_automatic = has_automatic_form(name);
+  if (!is_automatic &&
+      (!is_history_retained() || call_postgres(superuser) || !try_parse_time(name)))
+    return;
+  throw Error(kReservedName, fmt::format(R"(snapshot name "{}" is reserved)", name),
+              is_automatic ? "It has the form of an automatic snapshot's name."
+                           : "It is a timestamp, which selects an automatic snapshot.",
+              "Add a prefix to the name.");
+}
+
 PastSnapshot resolve_past_snapshot(const std::string& reference, Snapshot reader) {
-  // PostgreSQL would also read a misspelled or dropped name such as "yesterday" as a timestamp.
-  const bool is_timestamp =
-      !reference.empty() && absl::ascii_isdigit(reference.front()) &&
-      reference.find_first_of("-/:") != std::string::npos &&
-      !find_retained_snapshot({MyDatabaseId, SnapshotKind::kNamed, reference}, reader);
-  if (!is_timestamp) return {reference, resolve_named_snapshot(reference, reader)};
-  const TimestampTz time = call_postgres([&] {
-    return DatumGetTimestampTz(
-        DirectFunctionCall3(timestamptz_in, CStringGetDatum(reference.c_str()),
-                            ObjectIdGetDatum(InvalidOid), Int32GetDatum(-1)));
-  });
+  if (has_timestamp_form(reference)) {
+    const SnapshotEntries entries = list_retained_snapshots(SnapshotKind::kNamed, reader);
+    const auto named = std::ranges::find_if(
+        entries, [&](const SnapshotEntry& entry) { return entry.key.name == reference; });
+    if (named == entries.end())
+      return resolve_past_time(parse_time(reference, nullptr).value(), reader);
+    check_name_is_unambiguous(*named, reader);
+  }
+  return {reference, resolve_named_snapshot(reference, reader)};
+}
+
+PastSnapshot resolve_past_time(TimestampTz time, Snapshot reader) {
   if (time > GetCurrentTimestamp())
     throw_error(sqlstate::kInvalidParameterValue, "timestamp {} is in the future",
                 format_time(time));

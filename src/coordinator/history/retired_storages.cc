@@ -1,6 +1,9 @@
 #include "coordinator/history/retired_storages.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <map>
 
 #include "common/serialization.h"
 #include "coordinator/catalog/extension.h"
@@ -17,6 +20,8 @@ extern "C" {
 #include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_type_d.h"
+#include "storage/lmgr.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -34,6 +39,12 @@ constexpr AttrNumber kDefinitionColumn = 4;
 // Returns InvalidOid before ALTER EXTENSION ... UPDATE, and during DROP EXTENSION.
 Oid find_catalog() {
   return call_postgres([] { return find_internal_table("retired_storages"); });
+}
+
+// The record of a drop has only the table's names and owner. No snapshot sees its storage id,
+// because that was created by the dropper.
+bool is_drop_record(const RetiredStorage& record) {
+  return get_creator_gxid(record.storage_id) == record.dropper_gxid;
 }
 
 bool is_readable_in(const RetiredStorage& storage, const DistributedSnapshot& snapshot) {
@@ -55,11 +66,12 @@ Datum read_column(Relation catalog, HeapTuple row, AttrNumber column) {
 
 // InvalidOid selects all rows. The argument of `visit` lacks the definition.
 void scan_records(Relation catalog, Oid table_oid,
-                  absl::FunctionRef<void(RetiredStorage, HeapTuple)> visit) {
+                  absl::FunctionRef<void(RetiredStorage, HeapTuple)> visit,
+                  Snapshot snapshot = nullptr) {
   SysScanDesc scan = call_postgres([&] {
     ScanKeyData key;
     ScanKeyInit(&key, kTableColumn, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(table_oid));
-    return systable_beginscan(catalog, RelationGetPrimaryKeyIndex(catalog, false), true, nullptr,
+    return systable_beginscan(catalog, RelationGetPrimaryKeyIndex(catalog, false), true, snapshot,
                               table_oid == InvalidOid ? 0 : 1, &key);
   });
   while (HeapTuple row = call_postgres([&] { return systable_getnext(scan); })) {
@@ -71,26 +83,50 @@ void scan_records(Relation catalog, Oid table_oid,
   call_postgres([&] { systable_endscan(scan); });
 }
 
-std::vector<RetiredStorage> list_readable_storages(Oid table_oid, const DistributedSnapshot& past) {
+// InvalidOid selects all tables.
+std::vector<RetiredStorage> list_records(Oid table_oid) {
   const Oid catalog_oid = find_catalog();
   if (catalog_oid == InvalidOid) return {};
   const OpenRelation catalog(catalog_oid);
-  std::vector<RetiredStorage> storages;
-  scan_records(catalog.get(), table_oid, [&](RetiredStorage storage, HeapTuple row) {
-    if (!is_readable_in(storage, past)) return;
+  std::vector<RetiredStorage> records;
+  scan_records(catalog.get(), table_oid, [&](RetiredStorage record, HeapTuple row) {
     const bytea* bytes = call_postgres(
         [&] { return DatumGetByteaPP(read_column(catalog.get(), row, kDefinitionColumn)); });
-    storage.definition = deserialize<TableDefinition>(
-        {VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes)}, sqlstate::kDataCorrupted);
-    storages.push_back(std::move(storage));
+    record.definition = deserialize<TableDefinition>({VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes)},
+                                                     sqlstate::kDataCorrupted);
+    records.push_back(std::move(record));
   });
-  return storages;
+  return records;
+}
+
+void insert_record(Oid catalog_oid, RetiredStorage record) {
+  const std::string bytes = serialize_definition(std::move(record.definition));
+  const OpenRelation catalog(catalog_oid, RowExclusiveLock);
+  call_postgres([&] {
+    const Datum values[] = {
+        ObjectIdGetDatum(record.table_oid), UInt64GetDatum(record.storage_id),
+        UInt64GetDatum(record.dropper_gxid),
+        PointerGetDatum(cstring_to_text_with_len(bytes.data(), static_cast<int>(bytes.size())))};
+    const bool nulls[std::size(values)] = {};
+    CatalogTupleInsert(catalog.get(), heap_form_tuple(catalog->rd_att, values, nulls));
+  });
+}
+
+Gxid assign_gxid() { return U64FromFullTransactionId(call_postgres(GetTopFullTransactionId)); }
+
+// Returns whether a column of this type, without a default of its own, is NULL in the rows that
+// precede it. Every constraint is newer than the empty snapshot.
+bool has_null_default(Oid type_oid) {
+  if (call_postgres([&] { return get_typdefault(type_oid); }) != nullptr) return false;
+  return call_postgres([&] { return get_typtype(type_oid); }) != TYPTYPE_DOMAIN ||
+         find_domain_constrained_since(type_oid, RetainedSnapshot()) == nullptr;
 }
 
 // A rewrite discards the value that a new column has in the older rows, and a volatile default,
 // identity or generation expression never had a single one.
 std::optional<std::string> describe_unknown_value(const FormData_pg_attribute& attribute) {
-  if (attribute.atthasmissing || (!attribute.atthasdef && !attribute.attnotnull))
+  if (attribute.atthasmissing ||
+      (!attribute.atthasdef && !attribute.attnotnull && has_null_default(attribute.atttypid)))
     return std::nullopt;
   return fmt::format(R"(Column "{}" was added after the snapshot, and has no value for its rows.)",
                      NameStr(attribute.attname));
@@ -98,7 +134,7 @@ std::optional<std::string> describe_unknown_value(const FormData_pg_attribute& a
 
 std::optional<std::string> describe_column_change(const FormData_pg_attribute& attribute,
                                                   const ColumnDefinition& column,
-                                                  const DistributedSnapshot& past) {
+                                                  const RetainedSnapshot& past) {
   if (column.type_oid == attribute.atttypid && column.type_modifier == attribute.atttypmod)
     return describe_type_change(column, past);
   return fmt::format(R"(Column "{}" has got another type after the snapshot.)",
@@ -110,8 +146,7 @@ std::optional<std::string> describe_column_change(const FormData_pg_attribute& a
 bool has_retired_storage_table() { return find_catalog() != InvalidOid; }
 
 bool try_record_retired_storage(Oid table_oid, StorageId storage_id) {
-  const RetiredStorage storage{table_oid, storage_id,
-                               U64FromFullTransactionId(call_postgres(GetTopFullTransactionId))};
+  RetiredStorage storage{table_oid, storage_id, assign_gxid()};
   // An automatic snapshot may be created before this transaction commits.
   if (get_creator_gxid(storage_id) == storage.dropper_gxid ||
       (!is_history_retained() && !is_needed(storage, *read_retained_snapshots())))
@@ -123,42 +158,70 @@ bool try_record_retired_storage(Oid table_oid, StorageId storage_id) {
   const LatestSnapshot latest;
   SnapshotData committed_state = *latest.get();
   committed_state.curcid = FirstCommandId;
-  const std::optional<TableDefinition> definition =
-      read_table_definition(table_oid, &committed_state);
+  std::optional<TableDefinition> definition = read_table_definition(table_oid, &committed_state);
   if (!definition) return false;
-  const std::string bytes = serialize(*definition);
-  const OpenRelation catalog(catalog_oid, RowExclusiveLock);
-  call_postgres([&] {
-    const Datum values[] = {
-        ObjectIdGetDatum(table_oid), UInt64GetDatum(storage_id),
-        UInt64GetDatum(storage.dropper_gxid),
-        PointerGetDatum(cstring_to_text_with_len(bytes.data(), static_cast<int>(bytes.size())))};
-    const bool nulls[std::size(values)] = {};
-    CatalogTupleInsert(catalog.get(), heap_form_tuple(catalog->rd_att, values, nulls));
-  });
+  storage.definition = std::move(*definition);
+  insert_record(catalog_oid, std::move(storage));
   return true;
 }
 
-std::optional<RetiredStorage> find_retired_storage(Oid table_oid, const DistributedSnapshot& past) {
-  std::vector<RetiredStorage> storages = list_readable_storages(table_oid, past);
-  return storages.empty() ? std::nullopt : std::optional(std::move(storages.front()));
+void record_table_drop(Oid relation_oid) {
+  const char kind = call_postgres([&] { return get_rel_relkind(relation_oid); });
+  if (kind != RELKIND_RELATION && kind != RELKIND_MATVIEW) return;
+  const OpenRelation table(relation_oid, NoLock);
+  const Oid catalog_oid = RelationUsesLocalBuffers(table.get()) ? InvalidOid : find_catalog();
+  if (catalog_oid == InvalidOid || catalog_oid == relation_oid) return;
+  bool has_records = false;
+  scan_records(
+      OpenRelation(catalog_oid).get(), relation_oid,
+      [&](const RetiredStorage&, HeapTuple) { has_records = true; }, SnapshotSelf);
+  if (!has_records) return;
+  const Gxid gxid = assign_gxid();
+  insert_record(catalog_oid, {relation_oid,
+                              gxid << kStorageCounterBits,
+                              gxid,
+                              {.schema_name = call_postgres(
+                                   [&] { return get_namespace_name(table->rd_rel->relnamespace); }),
+                               .table_name = RelationGetRelationName(table),
+                               .owner_oid = table->rd_rel->relowner}});
 }
 
-std::optional<RetiredStorage> find_retired_storage(std::string_view schema_name,
-                                                   std::string_view table_name,
-                                                   const DistributedSnapshot& past) {
-  std::vector<RetiredStorage> storages = list_readable_storages(InvalidOid, past);
-  std::erase_if(storages, [&](const RetiredStorage& storage) {
-    return storage.definition.schema_name != schema_name ||
-           storage.definition.table_name != table_name;
+std::optional<RetiredStorage> find_retired_storage(Oid table_oid, const DistributedSnapshot& past) {
+  for (RetiredStorage& record : list_records(table_oid)) {
+    if (is_readable_in(record, past)) return std::move(record);
+  }
+  return std::nullopt;
+}
+
+std::vector<RetiredStorage> list_retired_storages(std::string_view schema_name,
+                                                  std::string_view table_name,
+                                                  const DistributedSnapshot& past) {
+  std::vector<RetiredStorage> records = list_records(InvalidOid);
+  // A table that release 0.3.0 has dropped has no record of the drop, so its newest one counts.
+  std::ranges::sort(records, {}, [](const RetiredStorage& record) {
+    return std::pair(is_drop_record(record), record.dropper_gxid);
   });
-  // Several tables can have been renamed to that name.
-  const auto first = std::ranges::min_element(storages, {}, &RetiredStorage::dropper_gxid);
-  return first == storages.end() ? std::nullopt : std::optional(std::move(*first));
+  std::map<Oid, const RetiredStorage*> last_records;
+  for (const RetiredStorage& record : records) last_records[record.table_oid] = &record;
+  const auto has_name = [&](const RetiredStorage& record) {
+    return record.definition.schema_name == schema_name &&
+           record.definition.table_name == table_name;
+  };
+  std::vector<RetiredStorage> storages;
+  for (const RetiredStorage& record : records) {
+    const RetiredStorage& last = *last_records[record.table_oid];
+    if (is_readable_in(record, past) && (has_name(record) || has_name(last)))
+      storages.emplace_back(record).last_owner_oid = last.definition.owner_oid;
+  }
+  std::ranges::stable_sort(storages, {}, [&](const RetiredStorage& storage) {
+    const RetiredStorage& last = *last_records[storage.table_oid];
+    return std::pair(!has_name(last), last.dropper_gxid);
+  });
+  return storages;
 }
 
 TableDescriptor describe_retired_storage(Relation table, const RetiredStorage& storage,
-                                         const DistributedSnapshot& past,
+                                         const RetainedSnapshot& past,
                                          std::string_view snapshot_name) {
   const TableDefinition& definition = storage.definition;
   TableDescriptor descriptor{.schema = {storage.storage_id, describe_columns(table->rd_att)},
@@ -193,17 +256,31 @@ void throw_unavailable_rows(std::string_view table_name, std::string_view snapsh
 
 void delete_expired_storage_records() {
   const Oid catalog_oid = find_catalog();
-  if (catalog_oid == InvalidOid) return;
-  const OpenRelation catalog(catalog_oid, RowExclusiveLock);
-  scan_records(catalog.get(), InvalidOid, [&](const RetiredStorage& storage, HeapTuple row) {
-    if (is_needed(storage, *read_retained_snapshots())) return;
+  // DROP EXTENSION may hold the lock.
+  if (catalog_oid == InvalidOid ||
+      !call_postgres([&] { return ConditionalLockRelationOid(catalog_oid, RowExclusiveLock); }))
+    return;
+  const OpenRelation catalog(catalog_oid, NoLock);
+  // The list is read last, so that it has the snapshots for which these records were inserted.
+  const LatestSnapshot latest;
+  const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
+  absl::flat_hash_set<Oid> restorable_oids;
+  const auto note_table = [&](const RetiredStorage& record, HeapTuple) {
+    if (is_needed(record, *entries)) restorable_oids.insert(record.table_oid);
+  };
+  const auto delete_if_expired = [&](const RetiredStorage& record, HeapTuple row) {
+    if (is_drop_record(record) ? restorable_oids.contains(record.table_oid)
+                               : is_needed(record, *entries))
+      return;
     // If this fails, another transaction is deleting the row.
     call_postgres([&] {
       TM_FailureData failure;
       heap_delete(catalog.get(), &row->t_self, GetCurrentCommandId(true), InvalidSnapshot,
                   /*wait=*/false, &failure, /*changingPart=*/false);
     });
-  });
+  };
+  scan_records(catalog.get(), InvalidOid, note_table, latest.get());
+  scan_records(catalog.get(), InvalidOid, delete_if_expired, latest.get());
 }
 
 }  // namespace mpp

@@ -3,6 +3,8 @@
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/view_rows.h"
+#include "coordinator/history/automatic_snapshots.h"
+#include "coordinator/history/partition_reads.h"
 #include "coordinator/history/retired_storages.h"
 #include "postgres/error_boundary.h"
 
@@ -75,8 +77,10 @@ Datum mpp_create_snapshot(PG_FUNCTION_ARGS) {
   const char* name = mpp::prepare_snapshot_change(fcinfo, "mpp.create_snapshot()");
   mpp::call_cpp([&] {
     const mpp::SnapshotKey key = mpp::make_named_snapshot_key(name);
+    mpp::check_name_is_unreserved(key.name);
     mpp::check_own_writes(name);
     mpp::create_retained_snapshot(key, GetActiveSnapshot());
+    mpp::check_partition_reads(GetActiveSnapshot());
   });
   PG_RETURN_VOID();
 }

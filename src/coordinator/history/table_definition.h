@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "coordinator/catalog/placement_labels.h"
-#include "transaction/snapshot.h"
+#include "coordinator/cluster/session/retained_snapshots.h"
 
 extern "C" {
 #include "utils/snapshot.h"
@@ -31,9 +31,11 @@ struct ColumnDefinition {
   std::string expression;
   // The bytes of attmissingval, or empty.
   std::string missing_array;
+  // From cluster version 7: the type modifiers of the fields in `type_layout`.
+  std::optional<std::vector<int32_t>> field_modifiers;
 };
 
-// A validated and immediate NOT NULL, CHECK, PRIMARY KEY or UNIQUE constraint.
+// A NOT NULL, CHECK, PRIMARY KEY or UNIQUE constraint.
 struct ConstraintDefinition {
   std::string name;
   // The value of contype.
@@ -42,8 +44,17 @@ struct ConstraintDefinition {
   // A pg_node_tree, for CHECK.
   std::string expression;
   bool are_nulls_distinct = true;
-  // The constraint holds in every snapshot whose xmin exceeds this id.
+  // A plain constraint holds in every snapshot whose xmin exceeds this id.
   Gxid creator_gxid = kInvalidGxid;
+  // From cluster version 7.
+  bool is_validated = true;
+  bool is_enforced = true;
+  bool is_deferrable = false;
+  bool is_deferred = false;
+  // The last column of the key is WITHOUT OVERLAPS.
+  bool has_period = false;
+
+  [[nodiscard]] bool is_plain() const { return is_validated && !is_deferrable && !has_period; }
 };
 
 struct TableDefinition {
@@ -54,22 +65,27 @@ struct TableDefinition {
   std::vector<ColumnDefinition> columns;
   std::vector<ConstraintDefinition> constraints;
   PlacementLabels placement;
+  // From cluster version 7: the table's objects that this struct lacks, such as `index "by_day"`.
+  std::vector<std::string> omitted_objects;
 };
 
 // Reads the catalog in `snapshot`, except for the placement, which is the current one. Returns
 // nullopt for a table that `snapshot` lacks, and for an unpopulated materialized view.
 std::optional<TableDefinition> read_table_definition(Oid table_oid, Snapshot snapshot);
 
+// Returns the bytes of a record that every server of the cluster can read.
+std::string serialize_definition(TableDefinition definition);
+
 // Returns why the column's stored values cannot be read in `past`, or nullopt. Once no table uses a
 // type, PostgreSQL allows changes to it that those values contradict.
 std::optional<std::string> describe_type_change(const ColumnDefinition& column,
-                                                const DistributedSnapshot& past);
+                                                const RetainedSnapshot& past);
 
 // Returns nullopt for NULL. Precondition: describe_type_change() finds no change.
 std::optional<Datum> decode_missing_value(const ColumnDefinition& column);
 
-// C-style code. Returns the name of a domain that `type_oid` is or contains, and that has a
-// constraint of transaction `first_gxid` or a later one, or else nullptr.
-const char* find_domain_constrained_since(Oid type_oid, Gxid first_gxid);
+// Returns the name of a domain that `type_oid` is or contains, and that has a constraint which may
+// be newer than `past`, or else nullptr.
+const char* find_domain_constrained_since(Oid type_oid, const RetainedSnapshot& past);
 
 }  // namespace mpp

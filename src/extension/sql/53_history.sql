@@ -20,8 +20,7 @@ COMMENT ON FUNCTION mpp.clone_table(text, text, text) IS
   'Clones a table, which may have been dropped, as of a named snapshot or a timestamp';
 
 CREATE FUNCTION mpp.clone_table(source text, target text, as_of timestamptz) RETURNS regclass
-RETURN mpp.clone_table(source, target,
-                       to_char(as_of AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI:SS.US"+00"'));
+AS 'MODULE_PATHNAME', 'mpp_clone_table_at_time' LANGUAGE C;
 COMMENT ON FUNCTION mpp.clone_table(text, text, timestamptz) IS
   'Clones a table, which may have been dropped, as of a timestamp';
 

@@ -5,3 +5,6 @@
 UPDATE pg_attribute SET attstattarget = 0 FROM pg_class, pg_type
 WHERE pg_class.oid = attrelid AND relnamespace = 'pg_mpp_derived'::regnamespace AND attnum > 0
   AND pg_type.oid = atttypid AND atttypid >= 16384 AND typtype <> 'e';
+
+CREATE OR REPLACE FUNCTION mpp.clone_table(source text, target text, as_of timestamptz)
+RETURNS regclass AS 'MODULE_PATHNAME', 'mpp_clone_table_at_time' LANGUAGE C;

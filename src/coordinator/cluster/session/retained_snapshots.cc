@@ -3,19 +3,15 @@
 #include <algorithm>
 
 #include "common/fault_point.h"
+#include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "postgres/error_boundary.h"
-#include "postgres/postgres_objects.h"
 
 extern "C" {
-#include "access/genam.h"
-#include "access/htup_details.h"
 #include "access/xlog.h"
-#include "catalog/pg_inherits.h"
 #include "storage/lmgr.h"
-#include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/timestamp.h"
 }
@@ -54,39 +50,6 @@ CommandStamp make_command_stamp() {
                         U64FromFullTransactionId(GetCurrentFullTransactionId()),
                         GetCurrentCommandId(true)};
   });
-}
-
-InheritanceLinks read_inheritance(Snapshot snapshot) {
-  // The first command sees no change of its own transaction.
-  SnapshotData committed_state = *snapshot;
-  committed_state.curcid = FirstCommandId;
-  const OpenRelation catalog(InheritsRelationId);
-  InheritanceLinks links;
-  call_postgres([&] {
-    SysScanDesc scan =
-        systable_beginscan(catalog.get(), InvalidOid, false, &committed_state, 0, nullptr);
-    while (HeapTuple tuple = systable_getnext(scan)) {
-      const auto* link = static_cast<Form_pg_inherits>(GETSTRUCT(tuple));
-      if (!link->inhdetachpending && get_rel_relkind(link->inhparent) != RELKIND_PARTITIONED_INDEX)
-        links.emplace_back(link->inhrelid, link->inhparent);
-    }
-    systable_endscan(scan);
-  });
-  std::ranges::sort(links);
-  return links;
-}
-
-// Queries read the latest partitions, also with an older snapshot. A change scan would report the
-// rows of a partition that `links` lacks as new, although the transaction may have read them.
-void check_read_partitions(const InheritanceLinks& links) {
-  InheritanceLinks changed_links;
-  std::ranges::set_symmetric_difference(links, read_inheritance(LatestSnapshot().get()),
-                                        std::back_inserter(changed_links));
-  for (const auto& [child_oid, parent_oid] : changed_links) {
-    if (call_postgres(
-            [&] { return CheckRelationOidLockedByMe(parent_oid, AccessShareLock, true); }))
-      throw_concurrent_partition_change();
-  }
 }
 
 // Sees all commands of the current transaction.
@@ -168,8 +131,12 @@ void create_retained_snapshot(const SnapshotKey& key, Snapshot snapshot) {
                             .owner_oid = GetUserId(),
                             .creation_time = GetCurrentTimestamp(),
                             .creator = make_command_stamp()};
-  const InheritanceLinks links = read_inheritance(snapshot);
-  check_read_partitions(links);
+  check_children_are_unchanged(snapshot, [](Oid oid) {
+    return call_postgres([&] { return CheckRelationOidLockedByMe(oid, AccessShareLock, true); });
+  });
+  const InheritanceLinks links = entry.is_base()
+                                     ? InheritanceLinks()
+                                     : read_catalog_links(snapshot, entry.snapshot.get_xmin());
   update_retained_snapshots([&](SnapshotEntries& entries) {
     hit_fault_point("snapshot_before_registration");
     check_snapshot_count(entries, key);
@@ -220,6 +187,7 @@ std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, S
   const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
   for (const SnapshotEntry& entry : *entries) {
     if (entry.key != key || !entry.is_visible(context)) continue;
+    if (entry.is_base()) return RetainedSnapshot{entry.snapshot};
     pin_retained_snapshot(entry);
     return RetainedSnapshot{entry.snapshot,
                             decode_inheritance({entries->data(), &entry + 1}, key.database_oid)};
@@ -228,9 +196,9 @@ std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, S
 }
 
 RetainedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader) {
-  SnapshotKey key = make_named_snapshot_key(name);
-  std::optional<RetainedSnapshot> snapshot = find_retained_snapshot(key, reader);
-  key.kind = SnapshotKind::kAutomatic;
+  const SnapshotKey key = make_named_snapshot_key(name);
+  std::optional<RetainedSnapshot> snapshot =
+      find_retained_snapshot({MyDatabaseId, SnapshotKind::kAutomatic, key.name}, reader);
   if (!snapshot) snapshot = find_retained_snapshot(key, reader);
   if (!snapshot) throw_undefined_snapshot(name);
   return std::move(*snapshot);

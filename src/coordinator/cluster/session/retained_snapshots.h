@@ -21,8 +21,10 @@ inline constexpr size_t kMaxRetainedSnapshotCount = 1000;
 
 struct RetainedSnapshot {
   DistributedSnapshot snapshot;
-  // The content of pg_inherits in `snapshot`, without indexes and pending detachments. The catalog
-  // itself keeps no history.
+  // The content of pg_inherits in `snapshot`, without pending detachments and the children of
+  // indexes, heap tables and other sessions' temporary tables. A partitioned table without
+  // partitions is its own child. A pair with the parent InvalidOid has the raw xmin of a visible
+  // catalog row; see is_row_in_snapshot(). Empty for a base.
   InheritanceLinks inheritance;
 };
 
@@ -53,11 +55,11 @@ void drop_latest_snapshot(const SnapshotKey& key);
 // Drops the snapshots of every kind.
 void drop_database_snapshots(Oid database_oid);
 
-// Returns the snapshot that `key` names for `reader`, which must be active or registered. The
-// result stays covered until the current transaction ends, or the current subtransaction aborts.
+// Returns the snapshot that `key` names for `reader`, which must be active or registered. A base
+// stays covered while the session holds `reader`, and another snapshot until the transaction ends.
 std::optional<RetainedSnapshot> find_retained_snapshot(const SnapshotKey& key, Snapshot reader);
 
-// As find_retained_snapshot(), for a named or else an automatic snapshot. Throws kUndefinedObject
+// As find_retained_snapshot(), for an automatic or else a named snapshot. Throws kUndefinedObject
 // if there is none.
 RetainedSnapshot resolve_named_snapshot(std::string_view name, Snapshot reader);
 

@@ -111,8 +111,8 @@ uint64_t ensure_statement_entry() {
   if (entry_timestamp == GetCurrentStatementStartTimestamp()) return entry_id;
   entry_timestamp = GetCurrentStatementStartTimestamp();
   entry_id = ++query_history->last_id;
-  add_entry(
-      {entry_id, MyProcPid, MyDatabaseId, GetSessionUserId(), GetOuterUserId(), entry_timestamp});
+  add_entry({entry_id, MyProcPid, MyDatabaseId, GetSessionUserId(), GetOuterUserId(),
+             entry_timestamp, GetAuthenticatedUserId()});
   return entry_id;
 }
 
@@ -120,7 +120,7 @@ uint64_t ensure_statement_entry() {
 
 bool QueryHistoryEntry::is_visible() const {
   return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
-         has_privs_of_role(GetUserId(), role_oid);
+         has_privs_of_role(GetUserId(), authenticated_role_oid);
 }
 
 bool QueryHistoryEntry::is_usage_visible() const {

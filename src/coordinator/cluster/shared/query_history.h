@@ -22,6 +22,9 @@ struct QueryHistoryEntry {
   Oid role_oid = InvalidOid;
   Oid current_role_oid = InvalidOid;
   int64_t start_timestamp = 0;
+  // The role that has logged in. It has sent the whole text, which may precede a
+  // SET SESSION AUTHORIZATION.
+  Oid authenticated_role_oid = InvalidOid;
   std::chrono::nanoseconds queue_time{};
   // The sum over the nodes that have reported.
   QueryUsage usage;

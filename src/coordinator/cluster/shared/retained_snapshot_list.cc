@@ -1,5 +1,8 @@
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 
+#include <absl/base/no_destructor.h>
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <map>
@@ -17,6 +20,7 @@ extern "C" {
 #include "catalog/pg_extension_d.h"
 #include "common/hashfn.h"
 #include "storage/lock.h"
+#include "utils/resowner.h"
 }
 
 namespace mpp {
@@ -25,6 +29,8 @@ namespace {
 using SharedList = SharedMessage<SnapshotEntries>;
 
 constexpr uint32_t kFormatVersion = 1;
+// Each long transaction sees one dropped base of every derived table.
+constexpr size_t kMaxDroppedBaseBytes = SharedList::kCapacity / 4;
 
 // The content of block 0.
 struct Header {
@@ -121,7 +127,8 @@ InheritanceLinks compute_symmetric_difference(const InheritanceLinks& left,
   return difference;
 }
 
-// The delta of an erased entry moves into the next entry of its database.
+// The delta of an erased entry moves into the next entry of its database that is not a base. So
+// does that of a base, which release 0.3.0 has stored.
 void erase_entries(SnapshotEntries& entries,
                    absl::FunctionRef<bool(const SnapshotEntry&)> is_erased) {
   std::map<Oid, InheritanceLinks> erased_deltas;
@@ -129,7 +136,7 @@ void erase_entries(SnapshotEntries& entries,
     InheritanceLinks& delta = erased_deltas[entry.key.database_oid];
     delta = compute_symmetric_difference(delta, entry.inheritance_delta);
     if (is_erased(entry)) continue;
-    entry.inheritance_delta = std::exchange(delta, {});
+    entry.inheritance_delta = entry.is_base() ? InheritanceLinks() : std::exchange(delta, {});
     entries.push_back(std::move(entry));
   }
 }
@@ -174,6 +181,23 @@ bool update_list(bool is_conditional, absl::FunctionRef<void(SnapshotEntries&)> 
   return true;
 }
 
+// Moves the oldest dropped bases to `evicted_entries`, until the others fit kMaxDroppedBaseBytes.
+// The list's WAL record follows the dropper's commit record, so no crash undoes only the drop.
+void evict_dropped_bases(SnapshotEntries& entries, SnapshotEntries& evicted_entries) {
+  const auto count_bytes = [](const SnapshotEntry& entry) {
+    const bool is_dropped = entry.has_dropper() && entry.dropper.undecided_gxid == kInvalidGxid;
+    return entry.is_base() && is_dropped ? serialize(entry).size() : 0;
+  };
+  size_t total_bytes = 0;
+  for (const SnapshotEntry& entry : entries) total_bytes += count_bytes(entry);
+  erase_entries(entries, [&](const SnapshotEntry& entry) {
+    const size_t evicted_bytes = total_bytes > kMaxDroppedBaseBytes ? count_bytes(entry) : 0;
+    total_bytes -= evicted_bytes;
+    if (evicted_bytes > 0) evicted_entries.push_back(entry);
+    return evicted_bytes > 0;
+  });
+}
+
 // Precondition: record_outcomes() has processed `entry`. A transaction that the floor shows as
 // finished is in flushed and replicated WAL, so no crash or promotion undoes the drop.
 bool is_removable(const SnapshotEntry& entry, const LiveSnapshots& sessions) {
@@ -184,6 +208,7 @@ bool is_removable(const SnapshotEntry& entry, const LiveSnapshots& sessions) {
       std::ranges::any_of(sessions.snapshots, sees_entry)) {
     return false;
   }
+  if (entry.is_base()) return true;
   const LOCKTAG tag = make_pin_tag(entry);
   if (!acquire_lock(tag, ExclusiveLock, true)) return false;
   release_exclusive_lock(tag);
@@ -211,8 +236,10 @@ InheritanceLinks decode_inheritance(std::span<const SnapshotEntry> entries, Oid 
 }
 
 void append_entry(SnapshotEntries& entries, SnapshotEntry entry, const InheritanceLinks& links) {
-  entry.inheritance_delta =
-      compute_symmetric_difference(links, decode_inheritance(entries, entry.key.database_oid));
+  if (!entry.is_base()) {
+    entry.inheritance_delta =
+        compute_symmetric_difference(links, decode_inheritance(entries, entry.key.database_oid));
+  }
   entries.push_back(std::move(entry));
 }
 
@@ -236,16 +263,23 @@ void lock_snapshot_key(const SnapshotKey& key) {
 }
 
 void pin_retained_snapshot(const SnapshotEntry& entry) {
+  // A rollback to a savepoint would release the lock, while the transaction keeps its snapshot.
+  ResourceOwner owner = std::exchange(CurrentResourceOwner, TopTransactionResourceOwner);
+  const absl::Cleanup restore_owner = [&] { CurrentResourceOwner = owner; };
   acquire_lock(make_pin_tag(entry), ShareLock);
 }
 
 std::vector<DistributedSnapshot> collect_retained_snapshots(const LiveSnapshots& sessions) {
+  static absl::NoDestructor<SnapshotEntries> evicted_entries;
   update_list(true, [&](SnapshotEntries& entries) {
     erase_entries(entries, [&](const auto& entry) { return is_removable(entry, sessions); });
+    evict_dropped_bases(entries, *evicted_entries);
   });
+  std::erase_if(*evicted_entries, [&](const auto& entry) { return is_removable(entry, sessions); });
   const std::shared_ptr<const SnapshotEntries> entries = read_retained_snapshots();
   std::vector<DistributedSnapshot> snapshots;
   for (const SnapshotEntry& entry : *entries) snapshots.push_back(entry.snapshot);
+  for (const SnapshotEntry& entry : *evicted_entries) snapshots.push_back(entry.snapshot);
   return snapshots;
 }
 

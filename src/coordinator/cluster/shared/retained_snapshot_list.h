@@ -54,7 +54,7 @@ struct SnapshotEntry {
   SnapshotKey key;
   DistributedSnapshot snapshot;
   // The symmetric difference between the snapshot's links and those of the previous entry of its
-  // database. A database can have thousands of partitions, of which few change.
+  // database. A database can have thousands of partitions, of which few change. A base has none.
   InheritanceLinks inheritance_delta;
   Oid owner_oid = InvalidOid;
   // A TimestampTz.
@@ -67,6 +67,7 @@ struct SnapshotEntry {
   [[nodiscard]] bool is_visible(const TransactionContext& reader) const {
     return creator.is_visible(reader) && !dropper.is_visible(reader);
   }
+  [[nodiscard]] bool is_base() const { return key.kind == SnapshotKind::kDerivedBase; }
   // The dropper may still be running.
   [[nodiscard]] bool has_dropper() const { return dropper.gxid != kInvalidGxid; }
   bool operator==(const SnapshotEntry&) const = default;
@@ -77,7 +78,7 @@ using SnapshotEntries = std::vector<SnapshotEntry>;
 
 // Returns the links of the last element of `entries` that belongs to the database.
 InheritanceLinks decode_inheritance(std::span<const SnapshotEntry> entries, Oid database_oid);
-// Appends `entry` with the delta for `links`.
+// Appends `entry` with the delta for `links`, which a base ignores.
 void append_entry(SnapshotEntries& entries, SnapshotEntry entry, const InheritanceLinks& links);
 
 // Returns all entries, including uncommitted and dropped ones. The first call after a server start
@@ -92,13 +93,14 @@ void update_retained_snapshots(absl::FunctionRef<void(SnapshotEntries&)> update)
 // Makes other transactions that call this with `key` wait for the end of the current one.
 void lock_snapshot_key(const SnapshotKey& key);
 
-// Keeps `entry` listed until the current transaction ends, without delaying its dropper.
+// Keeps `entry` listed until the top-level transaction ends, without delaying its dropper.
 // Precondition: `entry` is visible to a snapshot that the session holds.
 void pin_retained_snapshot(const SnapshotEntry& entry);
 
 // For the dispatcher. Removes the dropped entries that are neither pinned nor visible to one of
 // `sessions`, and returns the snapshots of the others. Removes none while a session has the list's
-// lock.
+// lock. If the dropped bases take too much of the list, the oldest leave it, so that no further
+// query finds them. Their snapshots are still returned while one of `sessions` sees them.
 std::vector<DistributedSnapshot> collect_retained_snapshots(const LiveSnapshots& sessions);
 
 // Returns the lowest id whose status in pg_xact an entry still needs, or UINT64_MAX.

@@ -12,16 +12,21 @@ namespace {
 void run_step(const char* activity, void (*step)()) {
   const auto error = try_transaction(activity, [&] {
     note_idle_transaction();
-    if (has_retired_storage_table()) step();
+    step();
   });
   if (error)
     call_postgres([&] { elog(WARNING, "could not %s: %s", activity, error->message.c_str()); });
 }
 
+// A snapshot that was created during DROP EXTENSION outlives the extension until the next expiry.
+bool keeps_history() { return is_history_retained() && has_retired_storage_table(); }
+
 // A new snapshot is created first, because the expiry can wait for a data node.
 void maintain_history() {
-  if (is_history_retained()) run_step("create an automatic snapshot", create_automatic_snapshot);
-  run_step("expire automatic snapshots", expire_automatic_snapshots);
+  run_step("create an automatic snapshot", [] {
+    if (keeps_history()) create_automatic_snapshot();
+  });
+  run_step("expire automatic snapshots", [] { expire_automatic_snapshots(keeps_history()); });
   run_step("delete the records of expired storages", delete_expired_storage_records);
 }
 

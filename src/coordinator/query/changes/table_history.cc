@@ -10,7 +10,6 @@
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
-#include "catalog/namespace.h"
 #include "catalog/pg_inherits.h"
 #include "miscadmin.h"
 #include "utils/fmgroids.h"
@@ -20,26 +19,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-// Returns the table and the descendants that it had in `snapshot`.
-absl::flat_hash_set<Oid> collect_past_members(Oid table_oid, const RetainedSnapshot& snapshot) {
-  absl::flat_hash_set<Oid> member_oids = {table_oid};
-  for (size_t known_count = 0; known_count < member_oids.size();) {
-    known_count = member_oids.size();
-    for (const auto& [child_oid, parent_oid] : snapshot.inheritance) {
-      if (member_oids.contains(parent_oid)) member_oids.insert(child_oid);
-    }
-  }
-  return member_oids;
-}
-
-// Returns false for a partitioned table, and for another session's temporary table.
-bool may_have_readable_rows(Oid member_oid) {
-  return call_postgres([&] {
-    return get_rel_relkind(member_oid) != RELKIND_PARTITIONED_TABLE &&
-           !isOtherTempNamespace(get_rel_namespace(member_oid));
-  });
-}
 
 const char* find_table_name(Oid table_oid) {
   return call_postgres([&] { return get_rel_name(table_oid); });
@@ -55,70 +34,40 @@ void check_visible_members_are_scanned(Oid table_oid, const absl::flat_hash_set<
   }
 }
 
-// ALTER DOMAIN validates no deleted row. The bound is the snapshot's xmin, because a constraint
-// may have the id of a subtransaction, which running_gxids omits.
-std::optional<std::string> describe_new_constraint(Oid table_oid,
-                                                   const DistributedSnapshot& snapshot,
-                                                   std::string_view snapshot_name) {
-  const char* domain_name = call_postgres([&] {
-    return find_domain_constrained_since(get_rel_type_id(table_oid), snapshot.get_xmin());
-  });
-  if (domain_name == nullptr) return std::nullopt;
-  return fmt::format(R"(Domain "{}" has a constraint that may be newer than snapshot "{}".)",
-                     domain_name, snapshot_name);
+OidSet make_oid_set(const List* oids) {
+  OidSet set;
+  foreach_oid(oid, oids) set.insert(oid);
+  return set;
 }
 
-std::optional<std::string> describe_removed_member(const absl::flat_hash_set<Oid>& earlier_oids,
-                                                   const absl::flat_hash_set<Oid>& later_oids,
-                                                   std::string_view snapshot_name) {
-  for (const Oid member_oid : earlier_oids) {
-    if (later_oids.contains(member_oid) || !may_have_readable_rows(member_oid)) continue;
-    const char* name = find_table_name(member_oid);
-    return name == nullptr
-               ? fmt::format(R"(A partition or child table was dropped after snapshot "{}".)",
-                             snapshot_name)
-               : fmt::format(R"(Table "{}" was detached after snapshot "{}".)", name,
-                             snapshot_name);
-  }
-  return std::nullopt;
-}
-
-std::optional<std::string> describe_missing_rows(const List* member_oids,
-                                                 const RetainedSnapshot& past,
-                                                 std::string_view snapshot_name) {
+std::optional<std::string> describe_missing_rows(const List* member_oids, const PastTable& past) {
   if (const Oid local_oid = find_local_member(member_oids))
     return fmt::format(R"(Table "{}" is not distributed.)", find_table_name(local_oid));
-  const Oid table_oid = linitial_oid(member_oids);
-  const absl::flat_hash_set<Oid> past_oids = collect_past_members(table_oid, past);
-  absl::flat_hash_set<Oid> current_oids;
   foreach_oid(member_oid, member_oids) {
-    current_oids.insert(member_oid);
+    if (member_oid != linitial_oid(member_oids) && !may_have_readable_rows(member_oid)) continue;
     const OpenRelation member(member_oid, NoLock);
     if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) continue;
-    const bool is_old_storage = past.snapshot.is_finished(
+    const bool is_old_storage = past.get_snapshot().is_finished(
         get_creator_gxid(describe_visible_table(member.get(), nullptr)->schema.storage_id));
     // A new member with a new storage has no rows in the snapshot.
-    if (is_old_storage == past_oids.contains(member_oid)) continue;
+    if (is_old_storage == past.get_members().contains(member_oid)) continue;
     return fmt::format(R"(Table "{}" was {} after snapshot "{}".)", RelationGetRelationName(member),
                        is_old_storage ? "attached" : "created, truncated or rewritten",
-                       snapshot_name);
+                       past.get_snapshot_name());
   }
-  // Such a table may be newer than the snapshot.
-  if (past_oids.size() == 1 &&
-      OpenRelation(table_oid, NoLock)->rd_rel->relkind == RELKIND_PARTITIONED_TABLE)
-    return fmt::format(R"(The table had no partitions in snapshot "{}".)", snapshot_name);
-  if (auto detail = describe_removed_member(past_oids, current_oids, snapshot_name)) return detail;
-  return describe_new_constraint(table_oid, past.snapshot, snapshot_name);
+  return past.describe_lost_history(make_oid_set(member_oids));
 }
 
 }  // namespace
 
-void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past,
-                           std::string_view snapshot_name) {
-  if (auto detail = describe_missing_rows(member_oids, past, snapshot_name)) {
-    throw_unavailable_rows(find_table_name(linitial_oid(member_oids)), snapshot_name,
-                           std::move(*detail));
-  }
+void check_past_rows_exist(const List* member_oids, const PastSnapshot& past) {
+  const Oid table_oid = linitial_oid(member_oids);
+  const PastTable table(table_oid, past);
+  if (auto detail = describe_missing_rows(member_oids, table))
+    throw_unavailable_rows(find_table_name(table_oid), past.name, std::move(*detail));
+  if (ActiveSnapshotSet() &&
+      table.is_member_attached_after(make_oid_set(member_oids), GetActiveSnapshot()))
+    throw_concurrent_partition_change();
 }
 
 List* list_table_members(Oid table_oid) {
@@ -182,27 +131,27 @@ TableHistory::TableHistory(ChangeRequest request, const List* member_oids, Snaps
     : request_(std::move(request)) {
   // The plan cache does not know that a plan with a change scan depends on row_security.
   call_postgres([&] { check_enable_rls(request_.table_oid, InvalidOid, false); });
-  absl::flat_hash_set<Oid> scanned_oids = {request_.table_oid};
-  foreach_oid(member_oid, member_oids) scanned_oids.insert(member_oid);
-  const RetainedSnapshot from = resolve_named_snapshot(request_.from_snapshot, reader);
-  from_snapshot_ = from.snapshot;
-  from_member_oids_ = collect_past_members(request_.table_oid, from);
+  OidSet scanned_oids = make_oid_set(member_oids);
+  scanned_oids.insert(request_.table_oid);
+  const auto resolve_table = [&](const std::string& name) {
+    return PastTable(request_.table_oid, {name, resolve_named_snapshot(name, reader)});
+  };
+  const PastTable from = resolve_table(request_.from_snapshot);
+  from_snapshot_ = from.get_snapshot();
+  from_member_oids_ = from.get_members();
   to_member_oids_ = scanned_oids;
   if (request_.to_snapshot) {
-    const RetainedSnapshot to = resolve_named_snapshot(*request_.to_snapshot, reader);
-    if (!to.snapshot.is_at_or_after(from_snapshot_)) {
+    const PastTable to = resolve_table(*request_.to_snapshot);
+    if (!to.get_snapshot().is_at_or_after(from_snapshot_)) {
       throw_error(sqlstate::kInvalidParameterValue,
                   R"(to_snapshot "{}" is older than from_snapshot "{}")", *request_.to_snapshot,
                   request_.from_snapshot);
     }
-    to_snapshot_ = to.snapshot;
-    to_member_oids_ = collect_past_members(request_.table_oid, to);
-    check_members_remain(to_member_oids_, scanned_oids, *request_.to_snapshot);
+    to_snapshot_ = to.get_snapshot();
+    to_member_oids_ = to.get_members();
+    check_history(to, scanned_oids);
   }
-  check_members_remain(from_member_oids_, to_member_oids_, request_.from_snapshot);
-  if (auto detail =
-          describe_new_constraint(request_.table_oid, from_snapshot_, request_.from_snapshot))
-    throw_missing_history(std::move(*detail));
+  check_history(from, to_member_oids_);
   if (!to_snapshot_) check_visible_members_are_scanned(request_.table_oid, scanned_oids, reader);
 }
 
@@ -230,9 +179,8 @@ VersionRange TableHistory::select_versions(Relation member, StorageId storage_id
   return {from_snapshot_, to_snapshot_};
 }
 
-void TableHistory::check_members_remain(const OidSet& earlier_oids, const OidSet& later_oids,
-                                        std::string_view snapshot_name) const {
-  if (auto detail = describe_removed_member(earlier_oids, later_oids, snapshot_name))
+void TableHistory::check_history(const PastTable& past, const OidSet& later_oids) const {
+  if (auto detail = past.describe_lost_history(later_oids))
     throw_missing_history(std::move(*detail));
 }
 

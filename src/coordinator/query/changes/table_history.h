@@ -3,9 +3,7 @@
 // Decides whether the data nodes have all row versions that a change scan needs. They cannot tell
 // themselves, because an unknown storage reads as empty. Functions throw Error or PostgresError.
 
-#include <absl/container/flat_hash_set.h>
-
-#include "coordinator/cluster/session/retained_snapshots.h"
+#include "coordinator/history/past_table.h"
 #include "coordinator/query/changes/change_clause.h"
 #include "storage/version_range.h"
 
@@ -25,9 +23,9 @@ Oid find_local_member(const List* member_oids);
 bool has_leaf_member(const List* member_oids);
 
 // Throws unless a scan of `member_oids`, a result of list_table_members(), at `past` returns
-// exactly the rows that the table had then. Precondition: `past` is that of mpp.read_as_of.
-void check_past_rows_exist(const List* member_oids, const RetainedSnapshot& past,
-                           std::string_view snapshot_name);
+// exactly the rows that the table had then. Raises 40001 if one of them was attached again after
+// the active snapshot, since a plan may lack it. Precondition: `past` is that of mpp.read_as_of.
+void check_past_rows_exist(const List* member_oids, const PastSnapshot& past);
 
 class TableHistory {
  public:
@@ -41,10 +39,7 @@ class TableHistory {
   [[nodiscard]] VersionRange select_versions(Relation member, StorageId storage_id) const;
 
  private:
-  using OidSet = absl::flat_hash_set<Oid>;
-
-  void check_members_remain(const OidSet& earlier_oids, const OidSet& later_oids,
-                            std::string_view snapshot_name) const;
+  void check_history(const PastTable& past, const OidSet& later_oids) const;
   [[noreturn]] void throw_missing_history(std::string detail) const;
 
   ChangeRequest request_;

@@ -7,26 +7,28 @@
 
 #include "coordinator/catalog/extension.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
+#include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/derived/catalog/storage_table.h"
 #include "coordinator/history/automatic_snapshots.h"
 #include "coordinator/history/retired_storages.h"
 #include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/query/changes/past_privileges.h"
 #include "coordinator/query/changes/table_history.h"
-#include "postgres/postgres_objects.h"
+#include "postgres/catalog_rows.h"
 #include "storage/storage_id.h"
 
 extern "C" {
 #include "catalog/namespace.h"
+#include "catalog/pg_constraint.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/cost.h"
-#include "rewrite/rowsecurity.h"
 #include "tcop/utility.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/plancache.h"
-#include "utils/rls.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -42,6 +44,8 @@ using SharedDescriptor = std::shared_ptr<const TableDescriptor>;
 // By the tables' current descriptors.
 absl::flat_hash_map<SharedDescriptor, SharedDescriptor> past_descriptors;
 
+bool is_past_requested() { return *read_as_of != '\0' || is_reading_past(); }
+
 // Returns the current descriptor for a table that had no storage, or whose storage is lost.
 // check_past_rows_exist() refuses such a table unless it is a new partition.
 SharedDescriptor describe_past_table(Relation table) {
@@ -52,8 +56,8 @@ SharedDescriptor describe_past_table(Relation table) {
     return entry->second;
   const std::optional<RetiredStorage> storage = find_retired_storage(table->rd_id, past);
   const SharedDescriptor descriptor =
-      storage ? std::make_shared<TableDescriptor>(
-                    describe_retired_storage(table, *storage, past, selected_snapshot.name))
+      storage ? std::make_shared<TableDescriptor>(describe_retired_storage(
+                    table, *storage, selected_snapshot.state, selected_snapshot.name))
               : current;
   return past_descriptors[current] = descriptor;
 }
@@ -75,7 +79,7 @@ void disable_constraint_optimizations() {
 }
 
 void select_snapshot(Snapshot reader) {
-  if (is_reading_past() || *read_as_of != '\0') disable_constraint_optimizations();
+  if (is_past_requested()) disable_constraint_optimizations();
   if (selected_name == read_as_of) return;
   const bool is_past = *read_as_of != '\0';
   if (selected_name || (is_past && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
@@ -97,55 +101,58 @@ void refuse_write(const char* command_name) {
           errhint("Run RESET mpp.read_as_of, and start a new transaction."));
 }
 
-bool may_read_tables(Expr* expression) {
-  return has_descendant(expression, [](Node* node, Index) {
-    const auto is_user_function = [](Oid function_oid, void*) {
-      return function_oid >= FirstNormalObjectId;
-    };
-    return IsA(node, SubLink) ||
-           call_postgres([&] { return check_functions_in_node(node, is_user_function, nullptr); });
-  });
-}
-
-// A policy that reads a table would see its past rows, such as a permission that is now revoked.
-void check_policies(Oid table_oid, Oid role_oid) {
-  if (call_postgres([&] { return check_enable_rls(table_oid, role_oid, true); }) != RLS_ENABLED)
-    return;
-  const OpenRelation table(table_oid);
-  foreach_ptr(RowSecurityPolicy, policy, table->rd_rsdesc->policies) {
-    if (policy->qual == nullptr || !may_read_tables(policy->qual)) continue;
-    throw_error(sqlstate::kFeatureNotSupported,
-                R"(mpp.read_as_of does not support policy "{}" of table "{}", )"
-                "which may read other tables",
-                policy->policy_name, RelationGetRelationName(table));
-  }
-}
-
-// C-style code. An incremental view is computed from its sources, which the plan also lists.
-bool is_user_table(Oid relation_oid) {
+// C-style code. Returns false for the catalog and for the extension's relations.
+bool is_user_relation(Oid relation_oid) {
   return relation_oid >= FirstNormalObjectId &&
-         absl::c_linear_search(std::array{RELKIND_RELATION, RELKIND_PARTITIONED_TABLE,
-                                          RELKIND_MATVIEW, RELKIND_FOREIGN_TABLE},
-                               get_rel_relkind(relation_oid)) &&
          get_rel_namespace(relation_oid) != find_extension_schema() &&
          !is_storage_table(relation_oid);
 }
 
+// C-style code. An incremental view is computed from its sources, which the plan also lists.
+bool is_user_table(Oid relation_oid) {
+  return is_user_relation(relation_oid) &&
+         absl::c_linear_search(std::array{RELKIND_RELATION, RELKIND_PARTITIONED_TABLE,
+                                          RELKIND_MATVIEW, RELKIND_FOREIGN_TABLE},
+                               get_rel_relkind(relation_oid));
+}
+
+// Returns the table's members, or NIL if it shows the present.
+const List* check_table(Oid table_oid) {
+  if (!call_postgres([&] { return is_user_table(table_oid); }) || is_derived_table(table_oid))
+    return NIL;
+  check_past_reader(table_oid);
+  const List* member_oids = list_table_members(table_oid);
+  check_past_rows_exist(member_oids, selected_snapshot);
+  return member_oids;
+}
+
 void check_planned_tables(const PlannedStmt& plan) {
-  absl::flat_hash_set<Oid> member_oids;
-  const auto check_table = [&](Oid table_oid) {
-    if (!call_postgres([&] { return is_user_table(table_oid); }) || is_derived_table(table_oid))
-      return;
-    const List* members = list_table_members(table_oid);
-    check_past_rows_exist(members, selected_snapshot.state, selected_snapshot.name);
-    foreach_oid(member_oid, members) member_oids.insert(member_oid);
+  OidSet member_oids;
+  const auto check_members = [&](Oid table_oid) {
+    foreach_oid(member_oid, check_table(table_oid)) member_oids.insert(member_oid);
   };
-  foreach_node(RTEPermissionInfo, permission, plan.permInfos) {
-    check_table(permission->relid);
-    check_policies(permission->relid, permission->checkAsUser);
-  }
+  foreach_node(RTEPermissionInfo, permission, plan.permInfos) check_members(permission->relid);
   foreach_node(RangeTblEntry, entry, plan.rtable) {
-    if (!member_oids.contains(entry->relid)) check_table(entry->relid);
+    if (!member_oids.contains(entry->relid)) check_members(entry->relid);
+  }
+}
+
+// The parser lets a query select the columns that depend on a primary key in GROUP BY. If past rows
+// violate that key, the group would get those of any row.
+void check_grouping_keys(const Query& query) {
+  foreach_oid(constraint_oid, query.constraintDeps) {
+    HeapTuple row = call_postgres(
+        [&] { return SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(constraint_oid)); });
+    if (row == nullptr) continue;
+    const auto& key = get_form<FormData_pg_constraint>(row);
+    if (!call_postgres([&] { return is_user_table(key.conrelid); }) ||
+        is_row_in_snapshot(row, selected_snapshot.state))
+      continue;
+    throw Error(sqlstate::kObjectNotInPrerequisiteState,
+                fmt::format(R"(GROUP BY cannot rely on primary key "{}", which may be newer than )"
+                            R"(snapshot "{}")",
+                            NameStr(key.conname), selected_snapshot.name),
+                {}, "List all selected columns of the table in GROUP BY.");
   }
 }
 
@@ -194,14 +201,36 @@ void define_time_travel_settings() {
   set_past_table_callback(describe_past_table);
 }
 
+void prevent_past_writes() {
+  if (is_past_requested()) XactReadOnly = true;
+}
+
 void prepare_past_planning() {
-  if (*read_as_of == '\0' && !is_reading_past()) return;
+  if (!is_past_requested()) return;
+  prevent_past_writes();
   // A planner call without a snapshot reads no table.
   if (ActiveSnapshotSet()) call_cpp([] { select_snapshot(GetActiveSnapshot()); });
 }
 
-void hide_current_constraints(Oid table_oid, RelOptInfo* table) {
-  if (!is_reading_past() || !is_user_table(table_oid)) return;
+void check_past_groupings(Query* statement) {
+  if (!is_reading_past()) return;
+  call_cpp([&] {
+    visit_descendants(statement, [](Node* node, Index) {
+      if (IsA(node, Query)) check_grouping_keys(*as<Query>(node));
+    });
+  });
+}
+
+// A cached plan must not lack a member that is attached again before one of its executions.
+void check_past_plan(PlannedStmt* plan) {
+  if (is_reading_past() && CommandIsReadOnly(plan)) call_cpp([&] { check_planned_tables(*plan); });
+}
+
+void hide_current_constraints(const Query& query, Oid table_oid, RelOptInfo* table) {
+  if (!is_reading_past()) return;
+  // `query` may be the body of an inlined function.
+  call_cpp([&] { check_grouping_keys(query); });
+  if (!is_user_table(table_oid)) return;
   table->notnullattnums = nullptr;
   table->indexlist = NIL;
 }
@@ -213,15 +242,23 @@ void prepare_past_query(QueryDesc& query) {
   if (!CommandIsReadOnly(plan)) refuse_write(CreateCommandName(as_node(plan)));
   if (query.dest != nullptr && query.dest->mydest == DestIntoRel) refuse_write("CREATE TABLE AS");
   // This refuses functions that write without a statement, such as nextval().
-  XactReadOnly = true;
+  prevent_past_writes();
   // A parallel worker cannot resolve the snapshot. ExecutorRun starts workers only in a first run.
   query.already_executed |= plan->parallelModeNeeded;
-  call_cpp([&] { check_planned_tables(*plan); });
+  call_cpp([&] {
+    check_planned_tables(*plan);
+    foreach_node(RTEPermissionInfo, permission, plan->permInfos) {
+      if (call_postgres([&] { return is_user_relation(permission->relid); }))
+        check_past_access(*permission);
+    }
+  });
 }
 
 void prepare_past_utility(Node* statement) {
-  if (*read_as_of == '\0' && !is_reading_past()) return;
+  if (!is_past_requested()) return;
   if (!is_read_only_utility(statement)) refuse_write(CreateCommandName(statement));
+  // The rollback of an exception block restores the mode that the block has started with.
+  if (IsA(statement, DoStmt) || IsA(statement, CallStmt)) prevent_past_writes();
   // A cursor can start further scans.
   if (IsA(statement, FetchStmt)) call_cpp(disable_constraint_optimizations);
   if (!IsA(statement, CopyStmt) || castNode(CopyStmt, statement)->relation == nullptr) return;
@@ -229,9 +266,7 @@ void prepare_past_utility(Node* statement) {
       RangeVarGetRelid(castNode(CopyStmt, statement)->relation, AccessShareLock, false);
   call_cpp([&] {
     select_snapshot(GetActiveSnapshot());
-    if (!is_derived_table(table_oid))
-      check_past_rows_exist(list_table_members(table_oid), selected_snapshot.state,
-                            selected_snapshot.name);
+    check_table(table_oid);
   });
 }
 

@@ -277,7 +277,8 @@ bool has_outdated_field(Node* node, void* context) {
   }
   const auto* field = as<FieldSelect>(node);
   if (IsA(node, FieldSelect) && list_member_oid(as<List>(context), get_row_type(*field))) {
-    HeapTuple row = SearchSysCacheCopyAttNum(get_typ_typrelid(get_row_type(*field)), field->fieldnum);
+    HeapTuple row =
+        SearchSysCacheCopyAttNum(get_typ_typrelid(get_row_type(*field)), field->fieldnum);
     if (row == nullptr) return true;
     const auto* column = as<FormData_pg_attribute>(GETSTRUCT(row));
     if (column->atttypid != field->resulttype || column->atttypmod != field->resulttypmod ||
