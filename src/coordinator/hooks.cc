@@ -53,8 +53,10 @@
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/view_expansion.h"
+#include "coordinator/write/foreign_commits.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
+#include "postgres/origin_progress.h"
 
 extern "C" {
 #include "commands/explain.h"
@@ -103,6 +105,7 @@ void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
 }
 
 bool needs_function_hook(Oid function_oid) {
+  note_foreign_data_handler(function_oid);
   return is_tracked_function(function_oid) ||
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
@@ -236,6 +239,8 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   });
 }
 
+void handle_transaction_event(XactEvent event, void* argument);
+
 // A query that a function runs for each row of an outer INSERT leaves that statement's buffer
 // alone.
 void complete_statement_writes(const QueryDesc* query, bool has_all_changes) {
@@ -258,6 +263,7 @@ void finish_executor(QueryDesc* query) {
     });
   });
   complete_statement_writes(query, true);
+  if (is_modification(query)) precede_foreign_commits(handle_transaction_event);
 }
 
 void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,
@@ -298,17 +304,20 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                      ProcessUtilityContext context, ParamListInfo parameters,
                      ::QueryEnvironment* environment, DestReceiver* receiver,
                      QueryCompletion* completion) {
+  const bool may_write_foreign_table =
+      IsA(plan->utilityStmt, CopyStmt) || IsA(plan->utilityStmt, TruncateStmt);
   request_utility_confirmation(plan);
   refuse_shared_tablespace(*plan);
   prepare_past_utility(plan->utilityStmt);
   note_snapshot_import(plan->utilityStmt);
-  call_cpp(prepare_for_utility_statement);
+  call_cpp([&] { prepare_for_utility_statement(plan->utilityStmt); });
   prepare_scans_for_ddl(plan->utilityStmt);
   track_utility_run(plan->utilityStmt, [&] {
     run_view_statement({plan, query_text, is_read_only_tree, context, parameters, environment,
                         receiver, completion},
                        run_adapted_utility);
   });
+  if (may_write_foreign_table) precede_foreign_commits(handle_transaction_event);
 }
 
 void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,
@@ -331,7 +340,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   note_derived_relation_access(access, object_oid);
 }
 
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
+void process_transaction_event(XactEvent event) {
   if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) finish_ddl_transaction();
   track_commit_phase(event == XACT_EVENT_PRE_COMMIT);
   switch (event) {
@@ -360,6 +369,14 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       reset_partition_reads();
       signal_transaction_end(event == XACT_EVENT_COMMIT);
   }
+}
+
+void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  // precede_foreign_commits() repeats the event.
+  static bool is_commit_prepared = false;
+  const bool is_pre_commit = event == XACT_EVENT_PRE_COMMIT;
+  if (std::exchange(is_commit_prepared, is_pre_commit) && is_pre_commit) return;
+  run_without_origin_progress([&] { process_transaction_event(event); });
 }
 
 void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_id,

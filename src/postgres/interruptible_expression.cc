@@ -4,11 +4,14 @@
 #include <span>
 
 extern "C" {
+#include "catalog/pg_type.h"
 #include "executor/execExpr.h"
 #include "executor/executor.h"
 #include "mb/pg_wchar.h"
+#include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
 #include "utils/builtins.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "varatt.h"
 }
@@ -52,10 +55,26 @@ Datum translate_in_parts(FunctionCallInfo call) {
   return PointerGetDatum(result.data);
 }
 
+// hashname() ignores a nondeterministic collation, also that of a composite's attribute.
+bool may_have_inconsistent_hash(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, ScalarArrayOpExpr)) {
+    const auto* comparison = castNode(ScalarArrayOpExpr, node);
+    const Oid type_oid = getBaseType(exprType(static_cast<Node*>(linitial(comparison->args))));
+    if (type_is_rowtype(type_oid) || type_is_array(type_oid) ||
+        (type_oid == NAMEOID && OidIsValid(comparison->inputcollid) &&
+         !get_collation_isdeterministic(comparison->inputcollid))) {
+      return true;
+    }
+  }
+  return expression_tree_walker_impl(node, may_have_inconsistent_hash, context);
+}
+
 }  // namespace
 
 ExprState* compile_interruptible_expression(Expr* expression) {
-  convert_saop_to_hashed_saop(reinterpret_cast<Node*>(expression));
+  auto* node = reinterpret_cast<Node*>(expression);
+  if (!may_have_inconsistent_hash(node, nullptr)) convert_saop_to_hashed_saop(node);
   ExprState* state = ExecInitExpr(expression, nullptr);
   for (ExprEvalStep& step : std::span(state->steps, state->steps_len)) {
     if (ExecEvalStepOp(state, &step) == EEOP_FUNCEXPR_STRICT && step.d.func.fn_addr == translate) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "postgres/error_boundary.h"
+#include "postgres/origin_progress.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -38,7 +39,7 @@ void preserve_current_command() { preserved_command = get_current_command(); }
 void run_in_subtransaction(absl::FunctionRef<void()> function) {
   MemoryContext caller_context = CurrentMemoryContext;
   const auto finish_subtransaction = [&, caller_owner = CurrentResourceOwner](void (*finish)()) {
-    call_postgres(finish);
+    call_postgres([&] { run_without_origin_progress(finish); });
     MemoryContextSwitchTo(caller_context);
     CurrentResourceOwner = caller_owner;
   };

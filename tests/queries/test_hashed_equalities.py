@@ -150,3 +150,23 @@ def test_long_lists_are_not_confused_by_the_cache_of_an_evaluator(oracle):
         elements = "".join(f"'{step * number}', " for number in range(2000)) + last_element
         test = f"to_jsonb NOT IN ({elements})"
         oracle.assert_same_result(f"SELECT {test}, sum(n) FROM events GROUP BY 1")
+
+
+def test_list_of_names_obeys_its_collation(oracle):
+    oracle.execute(
+        """CREATE COLLATION any_case
+            (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TYPE login AS (user_name name COLLATE any_case);
+        CREATE TABLE logins (id int, user_name name COLLATE any_case);
+        INSERT INTO logins SELECT id, 'User' || id FROM generate_series(1, 30) id;
+        CREATE FUNCTION list_names() RETURNS name[] STABLE LANGUAGE plpgsql
+            AS $$BEGIN RETURN ARRAY(SELECT 'user' || generate_series(1, 9)); END$$;
+        CREATE FUNCTION list_logins() RETURNS login[] STABLE LANGUAGE plpgsql
+            AS $$BEGIN RETURN ARRAY(SELECT ROW(unnest)::login FROM unnest(list_names())); END$$"""
+    )
+    for condition in (
+        "user_name COLLATE any_case = ANY (list_names())",
+        "user_name COLLATE any_case <> ALL (list_names())",
+        "ROW(user_name)::login = ANY (list_logins())",
+    ):
+        oracle.assert_same_result(f"SELECT id FROM logins WHERE {condition}")

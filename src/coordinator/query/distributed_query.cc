@@ -62,6 +62,12 @@ bool has_fixed_rows(const PlanNode& node) {
   return is_fixed && std::ranges::all_of(node.children, has_fixed_rows);
 }
 
+bool has_sort(const PlanNode& node) {
+  return std::holds_alternative<SortOperator>(node.operation) ||
+         std::holds_alternative<WindowOperator>(node.operation) ||
+         std::ranges::any_of(node.children, has_sort);
+}
+
 AdmissionRequest make_admission_request(const QueryPlan& plan) {
   double row_count = 0;
   visit_roots(plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
@@ -196,10 +202,12 @@ class RunningQuery final : public DistributedQuery {
 class RetryingQuery final : public DistributedQuery {
  public:
   RetryingQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
-                std::vector<ExternalSource> external_sources, bool is_analyzed)
+                std::vector<ExternalSource> external_sources, bool is_analyzed,
+                bool has_arbitrary_rows)
       : plan_(std::move(plan)),
         transaction_(std::move(transaction)),
         is_analyzed_(is_analyzed),
+        has_arbitrary_rows_(has_arbitrary_rows),
         grant_(make_admission_request(*plan_)),
         sources_(std::move(external_sources), get_session_memory_limit_bytes()),
         returned_rows_(retry_.has_spare_replicas() ? get_session_memory_limit_bytes()
@@ -223,8 +231,11 @@ class RetryingQuery final : public DistributedQuery {
         return false;
       }
       if (!returned_rows_.has_unmatched_rows()) break;
-      if (const Batch new_rows = returned_rows_.remove_matching_rows(batch);
-          new_rows.row_count > 0) {
+      const Batch new_rows = returned_rows_.remove_matching_rows(batch);
+      // In a sorted result, a new row before a returned one is a tie only if the rows are the same.
+      if (returned_rows_.has_early_new_row() && has_arbitrary_rows_ && has_sort(plan_->root))
+        throw Error(last_error_);
+      if (new_rows.row_count > 0) {
         if (!held_rows_) held_rows_ = SpillFile::create(make_session_spill_directory());
         held_rows_->write_batch(new_rows);
       }
@@ -290,6 +301,7 @@ class RetryingQuery final : public DistributedQuery {
   const std::shared_ptr<const QueryPlan> plan_;
   const TransactionContext transaction_;
   const bool is_analyzed_;
+  const bool has_arbitrary_rows_;
   // Spans all attempts, so that nodes are chosen after admission, and a repetition does not queue.
   std::optional<AdmissionGrant> grant_;
   ReadRetry retry_;
@@ -305,11 +317,12 @@ class RetryingQuery final : public DistributedQuery {
 
 std::unique_ptr<DistributedQuery> DistributedQuery::start(
     std::shared_ptr<const QueryPlan> plan, Snapshot snapshot,
-    std::vector<ExternalSource> external_sources, bool is_analyzed) {
+    std::vector<ExternalSource> external_sources, bool is_analyzed, bool has_arbitrary_rows) {
   TransactionContext transaction = make_read_context(snapshot);
   if (plan->shards.empty()) {
     return std::make_unique<RetryingQuery>(std::move(plan), std::move(transaction),
-                                           std::move(external_sources), is_analyzed);
+                                           std::move(external_sources), is_analyzed,
+                                           has_arbitrary_rows);
   }
   return std::make_unique<RunningQuery>(std::move(plan), std::move(transaction),
                                         std::move(external_sources), is_analyzed,

@@ -18,11 +18,13 @@ namespace mpp {
 // destructor cancels the rest of the query, and does not throw or wait.
 class DistributedQuery {
  public:
-  // Waits for admission and dispatches the plan.
+  // Waits for admission and dispatches the plan. Without `has_arbitrary_rows`, each run of the plan
+  // has the same rows.
   static std::unique_ptr<DistributedQuery> start(std::shared_ptr<const QueryPlan> plan,
                                                  Snapshot snapshot,
                                                  std::vector<ExternalSource> external_sources = {},
-                                                 bool is_analyzed = false);
+                                                 bool is_analyzed = false,
+                                                 bool has_arbitrary_rows = true);
   // Reads `columns`, which may include kRowLocatorColumn, of about `sample_fraction` of the rows.
   static std::unique_ptr<DistributedQuery> start_table_scan(Relation relation, Snapshot snapshot,
                                                             std::vector<ColumnSchema> columns,

@@ -6,6 +6,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "nodes/parsenodes.h"
 }
 
 namespace mpp {
@@ -19,10 +20,16 @@ TransactionWrites& get_transaction_writes() {
   return current_writes ? *current_writes : current_writes.emplace();
 }
 
-void prepare_for_utility_statement() {
+void prepare_for_utility_statement(const Node* statement) {
   if (!current_writes) return;
   current_writes->pending_references.clear();
-  if (!current_writes->running_modifications.empty()) current_writes->buffers.flush_all();
+  const bool starts_savepoint =
+      IsA(statement, TransactionStmt) &&
+      reinterpret_cast<const TransactionStmt*>(statement)->kind == TRANS_STMT_SAVEPOINT;
+  // A cancel within the savepoint must not interrupt an earlier write, which would then fail the
+  // whole transaction.
+  if (starts_savepoint || !current_writes->running_modifications.empty())
+    current_writes->buffers.flush_all();
 }
 
 void discard_transaction_writes() { current_writes.reset(); }

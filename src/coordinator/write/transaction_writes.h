@@ -63,9 +63,9 @@ struct TransactionWrites {
 TransactionWrites& get_transaction_writes();
 inline WriteBuffers& get_write_buffers() { return get_transaction_writes().buffers; }
 
-// Called before a statement that may change the definition of a table. Throws Error or
-// PostgresError.
-void prepare_for_utility_statement();
+// Called before a statement that may change the definition of a table, or start a savepoint.
+// Throws Error or PostgresError.
+void prepare_for_utility_statement(const Node* statement);
 // Called when the transaction ends.
 void discard_transaction_writes();
 // Called when a subtransaction is rolled back.

@@ -75,6 +75,7 @@ void ReturnedRows::add_rows(const Batch& rows) {
 void ReturnedRows::start_matching() {
   hash_retained_batches();
   unmatched_counts_.clear();
+  has_early_new_row_ = false;
   for (const Fingerprint& fingerprint : fingerprints_) ++unmatched_counts_[fingerprint];
 }
 
@@ -85,6 +86,7 @@ Batch ReturnedRows::remove_matching_rows(const Batch& rows) {
     const auto entry = unmatched_counts_.find(fingerprints[row]);
     if (entry == unmatched_counts_.end()) {
       new_rows.push_back(row);
+      has_early_new_row_ |= has_unmatched_rows();
     } else if (--entry->second == 0) {
       unmatched_counts_.erase(entry);
     }

@@ -30,6 +30,8 @@ class ReturnedRows {
   [[nodiscard]] bool has_unmatched_rows() const { return !unmatched_counts_.empty(); }
   // Matches each of `rows` with an identical unmatched row, and returns those without a match.
   Batch remove_matching_rows(const Batch& rows);
+  // Whether a row without a match has preceded an unmatched one, since start_matching().
+  [[nodiscard]] bool has_early_new_row() const { return has_early_new_row_; }
 
  private:
   // A 128-bit hash of the bits of a row's values.
@@ -40,6 +42,7 @@ class ReturnedRows {
 
   const size_t max_row_count_;
   size_t row_count_ = 0;
+  bool has_early_new_row_ = false;
   // Most results are small, and are never hashed.
   std::vector<Batch> retained_batches_;
   size_t retained_byte_count_ = 0;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/executor/speculative_run.h"
 #include "coordinator/query/planning/scan_reduction.h"
@@ -25,8 +26,9 @@ class DistributedSource final : public BatchSource {
   // finish() appends to `statistics`, which is null without EXPLAIN ANALYZE.
   DistributedSource(const std::shared_ptr<const QueryPlan>& plan, Snapshot snapshot,
                     std::vector<ExternalSource> readers,
-                    std::vector<OperatorStatistics>* statistics)
-      : query_(DistributedQuery::start(plan, snapshot, std::move(readers), statistics != nullptr)),
+                    std::vector<OperatorStatistics>* statistics, bool has_arbitrary_rows)
+      : query_(DistributedQuery::start(plan, snapshot, std::move(readers), statistics != nullptr,
+                                       has_arbitrary_rows)),
         statistics_(statistics) {}
 
   bool read_batch(Batch& batch) override { return query_->fetch_batch(batch); }
@@ -80,7 +82,7 @@ void RetryingSource::start_query() {
   while (true) {
     try {
       start_attempt();
-      break;
+      if (!is_plan_outgrown()) break;
     } catch (const Error& error) {
       if (dynamic_cast<const PostgresError*>(&error) != nullptr ||
           !planner_.avoid_plan_failure(error.get_info().sqlstate)) {
@@ -91,6 +93,11 @@ void RetryingSource::start_query() {
     planner_.discard_plan();
   }
   planner_.record_plan_success();
+}
+
+// A plan for one data node has no exchanges, and the cluster may grow during its admission.
+bool RetryingSource::is_plan_outgrown() const {
+  return state_ == State::kFinal && planner_.get_plan()->node_count == 1 && get_node_count() > 1;
 }
 
 // An initplan may fail or have a side effect, so it runs only if a row reaches it. The session
@@ -140,7 +147,8 @@ void RetryingSource::start_engine_query() {
   }
   source_ = std::make_unique<DistributedSource>(
       planner_.get_plan(), scan_.get_executor().es_snapshot, std::move(readers),
-      scan_.is_analyzed() ? &statistics_ : nullptr);
+      scan_.is_analyzed() ? &statistics_ : nullptr,
+      scan_.has_query() && call_postgres([&] { return has_arbitrary_result(scan_.get_query()); }));
   state_ = State::kFinal;
   const RestartRisk risk = planner_.get_restart_risk();
   if (!planner_.is_speculative() && risk == RestartRisk::kNone) return;

@@ -67,6 +67,7 @@ class RetryingSource final : public BatchSource {
   };
 
   void start_query();
+  [[nodiscard]] bool is_plan_outgrown() const;
   void run_reached_initplans();
   void start_attempt();
   void start_engine_query();

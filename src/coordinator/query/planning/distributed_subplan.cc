@@ -75,6 +75,15 @@ bool try_analysis(absl::FunctionRef<void()> analyze, const char** reason) {
   return failure == nullptr;
 }
 
+// A source starts whether or not the query needs it, outside the subtransaction that hides its
+// errors, and a failed one is freed without ExecutorEnd(). None of that is safe for a scan with a
+// connection or a file of its own.
+void check_source_is_local(const PlannedStmt& source) {
+  foreach_node(RangeTblEntry, entry, source.rtable) {
+    if (entry->relkind == RELKIND_FOREIGN_TABLE) throw UnsupportedQuery("a foreign table");
+  }
+}
+
 double estimate_row_count(const DistributedSubplan& subplan) {
   const Query& query = *subplan.query;
   if (query.hasAggs && query.groupClause == NIL) return 1;
@@ -177,10 +186,11 @@ DistributedSubplan* try_distribute(Query* query, const char** reason) {
       analysis = analyze_query(query);
       // Planning a source by itself can fail, as for a FULL JOIN that its reader would reduce.
       for (const PostgresSource& source : analysis.postgres_sources) {
+        PlannedStmt* plan = call_postgres([&] { return planner(source.query, "", 0, nullptr); });
+        check_source_is_local(*plan);
         sources = call_postgres([&] {
-          return lappend(sources,
-                         make_list({makeInteger(source.node_number), source.attribute_numbers,
-                                    planner(source.query, "", 0, nullptr)}));
+          return lappend(sources, make_list({makeInteger(source.node_number),
+                                             source.attribute_numbers, plan}));
         });
       }
     };

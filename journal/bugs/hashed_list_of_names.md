@@ -1,0 +1,12 @@
+# A list of nine names ignored a nondeterministic collation
+
+**Found by** the independent test of large plans. Cases: `hashed_list_of_names`.
+
+**Symptom.** `name = ANY (list)` matched no row in another case if a parameter or stable function gave nine or more
+elements.
+
+**Cause.** The engine hashes each list that it has folded, and `hashname()` ignores the collation.
+
+**Fix.** An expression that compares such names, composites or arrays with a list is searched linearly.
+
+**Test.** `tests/queries/test_hashed_equalities.py`: `test_list_of_names_obeys_its_collation`.

@@ -1,0 +1,121 @@
+"""Statements on foreign and distributed tables keep the remote transaction intact."""
+
+import psycopg
+import pytest
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(2)
+    cluster.execute("CREATE DATABASE remote")
+    cluster.execute("CREATE EXTENSION postgres_fdw")
+    for name in ("first", "second"):
+        cluster.execute(
+            f"""CREATE SERVER {name} FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
+                host '127.0.0.1', port '{cluster.port}', dbname 'remote', async_capable 'true');
+            CREATE USER MAPPING FOR postgres SERVER {name}
+                OPTIONS (password '{cluster.connect().info.password}')"""
+        )
+    return cluster
+
+
+@pytest.fixture
+def remote(cluster, connection):
+    """A session in an empty schema public of the remote database."""
+    remote = cluster.connect(dbname="remote", options="-c default_table_access_method=heap")
+    remote.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    connection.execute("CREATE TABLE orders AS SELECT generate_series(1, 100) id, 10 amount")
+    return remote
+
+
+def import_tables(connection):
+    (schema,) = connection.execute("SELECT current_schema").fetchone()
+    connection.execute(f"IMPORT FOREIGN SCHEMA public FROM SERVER first INTO {schema}")
+
+
+def test_unreached_remote_error_loses_no_write(connection, remote):
+    remote.execute(
+        """CREATE TABLE archive (id int, amount int);
+        CREATE VIEW prices AS SELECT id, 700 / id AS price FROM generate_series(0, 100) id"""
+    )
+    import_tables(connection)
+    with connection.transaction():
+        connection.execute(
+            """WITH moved AS (DELETE FROM orders WHERE id <= 50 RETURNING *)
+            INSERT INTO archive TABLE moved"""
+        )
+        price = "coalesce(amount, (SELECT price FROM prices WHERE prices.id = orders.id))"
+        assert connection.execute(f"SELECT sum({price}) FROM orders").fetchone() == (500,)
+        assert connection.execute(f"UPDATE orders SET amount = {price}").rowcount == 50
+        connection.execute(f"CREATE TABLE report AS SELECT {price} FROM orders")
+        query = "SELECT price FROM orders JOIN prices USING (id) WHERE id = 70"
+        assert connection.execute(query).fetchall() == [(10,)]
+    assert remote.execute("SELECT count(*) FROM archive").fetchone() == (50,)
+
+
+def test_error_beside_an_asynchronous_scan(connection, remote):
+    remote.execute(
+        """CREATE VIEW late AS SELECT 0 AS id, 1 AS quantity FROM pg_sleep(0.3);
+        CREATE TABLE early AS SELECT generate_series(1, 1000) id, 0 quantity"""
+    )
+    connection.execute(
+        """CREATE TABLE lines (id int, quantity int) PARTITION BY LIST (id);
+        CREATE FOREIGN TABLE late PARTITION OF lines FOR VALUES IN (0)
+            SERVER first OPTIONS (schema_name 'public');
+        CREATE FOREIGN TABLE early PARTITION OF lines DEFAULT
+            SERVER second OPTIONS (schema_name 'public')"""
+    )
+    query = """SELECT sum(price) FROM (SELECT id, 100 / quantity price FROM lines OFFSET 0) s
+        JOIN orders USING (id)"""
+    for _ in range(5):
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute(query)
+
+
+def test_pruned_foreign_partition_is_not_opened(connection):
+    connection.execute(
+        """CREATE SERVER unmapped FOREIGN DATA WRAPPER postgres_fdw;
+        CREATE TABLE stores AS SELECT generate_series(1, 2) store_id;
+        CREATE TABLE sales (year int, store_id int) PARTITION BY LIST (year);
+        CREATE FOREIGN TABLE old_sales PARTITION OF sales FOR VALUES IN (2020) SERVER unmapped;
+        CREATE TABLE new_sales PARTITION OF sales FOR VALUES IN (2027);
+        INSERT INTO sales VALUES (2027, 1)"""
+    )
+    for query in (
+        """WITH source AS (SELECT * FROM sales)
+        SELECT count(*) FROM source JOIN stores USING (store_id) WHERE year = 2027""",
+        """SELECT count(year) FROM stores
+        LEFT JOIN sales ON sales.store_id = stores.store_id AND year = 2027""",
+    ):
+        assert connection.execute(query).fetchone() == (1,)
+
+
+@pytest.mark.parametrize(
+    "statement", ["DELETE FROM queue", "TRUNCATE queue", "COPY queue FROM PROGRAM 'echo 2'"]
+)
+def test_failed_vote_commits_no_foreign_write(cluster, connect, connection, remote, statement):
+    remote.execute("CREATE TABLE queue AS SELECT 1 AS id")
+    import_tables(connection)
+    writer = connect(autocommit=False)
+    writer.execute(f"INSERT INTO orders SELECT generate_series(1, 100); {statement}")
+    cluster.data_nodes[1].kill()
+    cluster.start(cluster.data_nodes[1])
+    with pytest.raises(psycopg.OperationalError):
+        writer.commit()
+    assert remote.execute("TABLE queue").fetchall() == [(1,)]
+    writer.execute(f"INSERT INTO orders SELECT generate_series(1, 100); {statement}")
+    writer.commit()
+    assert remote.execute("TABLE queue").fetchall() != [(1,)]
+    assert connection.execute("SELECT count(*) FROM orders").fetchone() == (200,)
+
+
+def test_failed_remote_commit_rolls_back_the_nodes(connect, connection, remote):
+    remote.execute("CREATE TABLE queue (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)")
+    import_tables(connection)
+    writer = connect(autocommit=False)
+    writer.execute("DELETE FROM orders; INSERT INTO queue VALUES (1), (1)")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        writer.commit()
+    assert writer.execute("UPDATE orders SET amount = 0").rowcount == 100
+    writer.commit()
+    assert connection.execute("SELECT count(*), sum(amount) FROM orders").fetchone() == (100, 0)
