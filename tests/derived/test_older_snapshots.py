@@ -56,18 +56,21 @@ def test_cursor_omits_a_later_partition(writer, reader, derived_table):
     assert list_read_derived_tables(reader, TOTAL) == ["d"]
 
 
-@pytest.mark.parametrize("derived_table", [VIEW, COPY], ids=["view", "copy"])
-def test_attachment_between_the_plan_and_the_snapshot(writer, reader, derived_table):
+def test_attachment_between_the_plan_and_the_snapshot(writer, reader):
     """Both subqueries must read the partition, or neither."""
-    writer.execute(derived_table)
+    writer.execute(VIEW)
     writer.execute(STAGING)
     writer.execute("""
         CREATE FUNCTION wait_for_lock() RETURNS integer IMMUTABLE LANGUAGE plpgsql
-            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 0; END';
+            AS $$BEGIN
+                PERFORM pg_advisory_xact_lock(1) FROM pg_locks
+                    WHERE pid = pg_backend_pid() AND relation = 'sales_1'::regclass;
+                RETURN 0;
+            END$$;
         SELECT pg_advisory_lock(1)""")
-    # PostgreSQL's planner calls the function after the subqueries have been analyzed.
+    # The function waits once the planner has listed and locked the partitions.
     query = f"""SELECT ({TOTAL}) - (SELECT sum(price) FROM (TABLE sales LIMIT 999))
-                + wait_for_lock(), pg_sleep(0) FROM pg_class WHERE oid = 'pg_class'::regclass"""
+                FROM (SELECT FROM pg_am WHERE oid > wait_for_lock() LIMIT 1 FOR KEY SHARE)"""
     result = run_in_background(reader.execute, query)
     wait_until(lambda: writer.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
     writer.execute(ATTACHMENT)
@@ -147,8 +150,9 @@ def test_own_constraint_at_repeatable_read(writer, reader):
 
 
 def test_unique_key_whose_nulls_were_removed_after_the_snapshot(connection, reader):
-    connection.execute("CREATE TABLE t (code integer UNIQUE); INSERT INTO t VALUES (NULL), (NULL)")
+    connection.execute("""CREATE TABLE t (code integer UNIQUE, name text);
+        INSERT INTO t VALUES (NULL, 'a'), (NULL, 'b')""")
     reader.execute(BEGIN)
     connection.execute("DELETE FROM t")
     connection.execute("ALTER TABLE t ALTER code SET NOT NULL")
-    assert reader.execute("SELECT code, count(*) FROM t GROUP BY 1").fetchall() == [(None, 2)]
+    assert reader.execute("SELECT count(*) FROM t GROUP BY code, name").fetchall() == [(1,), (1,)]

@@ -4,22 +4,26 @@ import os
 import random
 import re
 from collections import Counter
+from contextlib import suppress
 
 import pytest
+from psycopg import errors
 
 from harness import Oracle
 from harness.oracle import capture_outcome
 from random_sql.derived_tables import (
+    NULL_REPLACEMENTS,
     draw_copy,
     draw_row_query,
-    draw_schema,
+    draw_schema_change,
     draw_similar_query,
     draw_view,
     draw_write,
+    make_schema,
 )
 
-SEED_COUNT = int(os.environ.get("MPP_DERIVED_SEED_COUNT", 2))
-TIME_ZONES = ["UTC", "America/New_York", "Asia/Kolkata"]
+SEED_COUNT = int(os.environ.get("MPP_DERIVED_SEED_COUNT", 3))
+TIME_ZONES = ["UTC", "America/New_York", "Asia/Kolkata", "UTC+3"]
 
 
 def check_query(oracle, query):
@@ -37,18 +41,29 @@ def run_random_history(generator, writer, old_reader, names, draw_query):
     uses = []
     for oracle in (writer, old_reader):
         oracle.mpp.execute("SET mpp.force_view_rewrite = on")
-    for _ in range(6):
+    ((is_partitioned,),) = writer.mpp.execute("SELECT to_regclass('old_facts') IS NOT NULL")
+    for round_index in range(6):
+        writer.mpp.execute(f"SET mpp.consolidated_node_count = {round_index % 3}")
         old_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         writer.execute(f"BEGIN; SET TIME ZONE '{generator.choice(TIME_ZONES)}'")
         for _ in range(generator.randint(1, 4)):
             writer.execute(draw_write(generator))
         uses += [check_query(writer, draw_query()) for _ in range(4)]
         writer.execute(generator.choice(["COMMIT", "COMMIT", "COMMIT", "ROLLBACK"]))
+        change, reversal = draw_schema_change(generator, is_partitioned)
+        has_schema_change = round_index % 3 == 2
+        if has_schema_change:
+            writer.execute(change)
         for name in names:
             for function in generator.sample(["advance", "fold"], generator.randint(0, 2)):
                 writer.mpp.execute(f"SELECT mpp.{function}_view('{name}')")
+        if round_index % 3 == 1:
+            with suppress(errors.SerializationFailure), old_reader.mpp.transaction():
+                old_reader.mpp.execute(f"SELECT mpp.fold_view('{generator.choice(names)}')")
         uses += [check_query(oracle, draw_query()) for oracle in [writer, old_reader] * 3]
         old_reader.execute("COMMIT")
+        if has_schema_change:
+            writer.execute(reversal)
     assert sum(uses) > len(uses) / 5
 
 
@@ -60,7 +75,7 @@ def old_reader(connect, connect_reference):
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_copies(oracle, old_reader, seed):
     generator = random.Random(f"copies {seed}")
-    oracle.execute(draw_schema(generator))
+    oracle.execute(make_schema(seed))
     names = [f"copy_{index}" for index in range(3)]
     for name in names:
         oracle.mpp.execute(draw_copy(generator, name))
@@ -77,7 +92,7 @@ def test_random_copies(oracle, old_reader, seed):
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_views(oracle, old_reader, seed, max_join_count):
     generator = random.Random(f"views {seed} {max_join_count}")
-    oracle.execute(draw_schema(generator))
+    oracle.execute(make_schema(seed))
     views = {f"view_{index}": draw_view(generator, max_join_count) for index in range(5)}
     for name, view in views.items():
         definition = view.format_query()
@@ -94,4 +109,12 @@ def test_random_views(oracle, old_reader, seed, max_join_count):
             return f"TABLE {name}"
         return draw_similar_query(generator, views[name])
 
+    oracle.mpp.execute("SET mpp.force_view_rewrite = on")
+    for replacement in NULL_REPLACEMENTS:
+        oracle.execute(replacement)
+        for name in views:
+            oracle.mpp.execute(f"SELECT mpp.advance_view('{name}')")
+            check_query(oracle, f"TABLE {name}")
+    oracle.execute("UPDATE facts SET amount = NULL WHERE id % 97 = 3")
+    oracle.execute("UPDATE facts SET quantity = NULL WHERE id % 9 = 8")
     run_random_history(generator, oracle, old_reader, list(views), draw_query)

@@ -45,13 +45,12 @@ def test_consolidated_slice_reads_the_whole_copy_of_a_replicated_table(views):
     views.execute("""
         CREATE TABLE customers (id integer PRIMARY KEY, city integer) WITH (mpp.replicated);
         CREATE TABLE shipments (id integer PRIMARY KEY, city integer);
-        INSERT INTO customers SELECT n, n % 100 FROM generate_series(1, 1000) n;
+        INSERT INTO customers SELECT n, n % 100 FROM generate_series(1, 10000) n;
         INSERT INTO shipments TABLE customers; ANALYZE customers, shipments""")
     views.mpp.execute("CREATE INDEX c ON customers USING mpp_copy (city)")
     views.mpp.execute("SET mpp.consolidated_node_count = 2")
-    views.execute("BEGIN; UPDATE customers SET city = city + 1 WHERE id % 7 = 0")
+    views.execute("UPDATE customers SET city = city + 1 WHERE id % 7 = 0")
     views.check_query("SELECT count(*) FROM customers FULL JOIN shipments USING (city)", ["c"])
-    views.execute("COMMIT")
 
 
 @pytest.mark.parametrize("mode", ["UPDATE", "KEY SHARE"])

@@ -39,7 +39,7 @@ def fetch_after_change(session, expression, change):
         ("at AT TIME ZONE 'UTC'", "TimeZone = 'UTC+3'"),
         ("date_trunc('day', at, zone)", IST),
         ("date_add(date_add(at, '-1 day', zone), '1 month', zone)", "TimeZone = '<IST>9'"),
-        ("age(at, '2020-02-10 12:00+00')::text", "TimeZone = 'Asia/Tokyo'"),
+        ("extract(day FROM age(at, '2020-02-10 12:00+00'))", "TimeZone = 'Asia/Tokyo'"),
         ("jsonb_path_query_first(document, '$.time_tz()')", "TimeZone = 'Asia/Tokyo'"),
         ("quote_ident(lower(zone))", "quote_all_identifiers = on"),
         ("textin(float8out(ratio))", "extra_float_digits = -5"),

@@ -8,7 +8,12 @@ import psycopg
 
 from harness.explain import iterate_nodes
 from random_sql.hazards import HazardGenerator
-from random_sql.schemas import DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA, create_tables
+from random_sql.schemas import (
+    DISTRIBUTED_SCHEMA,
+    REFERENCE_SCHEMA,
+    create_derived_tables,
+    create_tables,
+)
 
 MAX_RESULT_ROW_COUNT = 300_000
 
@@ -19,6 +24,8 @@ class Outcome:
     nonempty_count: int = 0
     # The queries that the engine runs as a whole.
     distributed_count: int = 0
+    # The queries that read a copy or a view.
+    rewritten_count: int = 0
     differences: list = field(default_factory=list)
 
 
@@ -41,7 +48,12 @@ def estimate_cost(connection, query):
 
 
 def compare_random_queries(
-    connection, seed, query_count, large_row_count=0, generator_class=HazardGenerator
+    connection,
+    seed,
+    query_count,
+    large_row_count=0,
+    generator_class=HazardGenerator,
+    has_derived_tables=False,
 ):
     rng = random.Random(seed)
     connection.prepare_threshold = None
@@ -52,6 +64,11 @@ def compare_random_queries(
     connection.execute(f"SET mpp.order_sent_rows = {'on' if seed % 2 else 'off'}")
     connection.execute(f"SET mpp.relay_receiver_count = {2 if seed % 4 < 2 else 32}")
     tables = create_tables(rng, connection, large_row_count)
+    if has_derived_tables:
+        connection.execute("SET mpp.force_view_rewrite = on")
+        for table in tables:
+            if table.is_distributed:
+                create_derived_tables(rng, connection, table)
     outcome = Outcome()
     while outcome.compared_count < query_count:
         query = generator_class(rng, tables).draw_query(depth=2)
@@ -78,8 +95,9 @@ def compare_random_queries(
             if connection.closed:
                 break
             continue
-        top_node = connection.execute(f"EXPLAIN {query.sql}").fetchone()[0]
-        outcome.distributed_count += top_node.startswith("Custom Scan (MppQuery)")
+        plan = [line.strip() for (line,) in connection.execute(f"EXPLAIN {query.sql}")]
+        outcome.distributed_count += plan[0].startswith("Custom Scan (MppQuery)")
+        outcome.rewritten_count += any(line.startswith("Derived Tables:") for line in plan)
         if actual != expected:
             missing = list(Counter(expected[1]) - Counter(actual[1]))
             extra = list(Counter(actual[1]) - Counter(expected[1]))

@@ -5,13 +5,19 @@ from dataclasses import dataclass
 
 ID_COUNT = 3000
 FACT_COLUMNS = """id bigint NOT NULL, day date NOT NULL, at timestamptz, customer_id integer,
-    item_id smallint, kind text, quantity integer, large bigint NOT NULL, amount numeric(14, 2),
-    cost numeric(9, 3) NOT NULL"""
+    item_id smallint, kind text COLLATE "en-x-icu", quantity integer, large bigint NOT NULL,
+    amount numeric(14, 2), cost numeric(9, 3) NOT NULL"""
 FACT_LAYOUTS = [
     f"CREATE TABLE facts ({FACT_COLUMNS}, PRIMARY KEY (id)) WITH (mpp.order_by = 'day')",
     f"""CREATE TABLE facts ({FACT_COLUMNS}, PRIMARY KEY (id)) PARTITION BY RANGE (id);
         CREATE TABLE old_facts PARTITION OF facts FOR VALUES FROM (MINVALUE) TO (1000);
         CREATE TABLE new_facts PARTITION OF facts DEFAULT""",
+    f"CREATE TABLE facts ({FACT_COLUMNS}, PRIMARY KEY (id)) WITH (mpp.replicated)",
+]
+# Each adds an extreme, and deletes none.
+NULL_REPLACEMENTS = [
+    "UPDATE facts SET amount = 9000 - id * 5 WHERE amount IS NULL",
+    "UPDATE facts SET quantity = 99 - id % 200 WHERE quantity IS NULL",
 ]
 # A customer can have several tags, and some keys of `facts` have no match.
 DIMENSIONS = """
@@ -108,14 +114,15 @@ def make_insert(first_id: int, last_id: int, offset: int) -> str:
     return f"""
         INSERT INTO facts SELECT id, date '2023-12-10' + n % 140,
             timestamptz '2024-01-01 00:00+00' + nullif(n % 300, 5) * interval '7 hours',
-            nullif(n % 41, 40), nullif(n % 11, 10), nullif('k' || n % 4, 'k3'), nullif(n % 9, 8),
-            (n % 19 - 5) * 500000000000000000, (nullif(n % 977, 3) - 300) / 100.0, n % 53 / 8.0
+            nullif(n % 41, 40), nullif(n % 11, 10), (ARRAY['k1', 'k2', 'K5'])[n % 4],
+            nullif(n % 9, 8), (n % 19 - 5) * 500000000000000000,
+            (nullif(n % 977, 3) - 300) / 100.0, n % 53 / 8.0
         FROM generate_series({first_id}, {last_id}) id, LATERAL (SELECT id + {offset} AS n)
         ON CONFLICT DO NOTHING"""
 
 
-def draw_schema(generator: random.Random) -> str:
-    tables = generator.choice(FACT_LAYOUTS)
+def make_schema(seed: int) -> str:
+    tables = FACT_LAYOUTS[seed % len(FACT_LAYOUTS)]
     return f"{tables}; {make_insert(1, ID_COUNT, 0)}; {DIMENSIONS}; ANALYZE facts, customers, items"
 
 
@@ -157,7 +164,7 @@ def draw_similar_query(generator: random.Random, view: Aggregation) -> str:
     candidates += [f"count(*) FILTER (WHERE {condition})" for condition in key_filters]
     for key in available_keys:
         candidates.append(
-            generator.choice(["min({})", "count({})", "count(DISTINCT {})"]).format(key)
+            generator.choice(["min({})", "max({})", "count({})", "count(DISTINCT {})"]).format(key)
         )
     for aggregate in view.aggregates:
         candidates.append(aggregate.replace("avg(", generator.choice(["sum(", "count("])))
@@ -203,6 +210,21 @@ def draw_row_query(generator: random.Random) -> str:
             f"""SELECT count(*), sum(g.cost) FROM facts f JOIN facts g USING (customer_id, day)
                 WHERE {condition}""",
         ]
+    )
+
+
+def draw_schema_change(generator: random.Random, is_partitioned: bool) -> tuple[str, str]:
+    """Returns statements whose effect an older snapshot lacks, and those that reverse it."""
+    if is_partitioned and generator.random() < 0.5:
+        return (
+            """ALTER TABLE facts DETACH PARTITION old_facts; DELETE FROM old_facts WHERE id % 9 = 0;
+            ALTER TABLE facts ATTACH PARTITION old_facts FOR VALUES FROM (MINVALUE) TO (1000)""",
+            "SELECT",
+        )
+    column = generator.choice(["quantity", "amount", "customer_id"])
+    return (
+        f"DELETE FROM facts WHERE {column} IS NULL; ALTER TABLE facts ALTER {column} SET NOT NULL",
+        f"ALTER TABLE facts ALTER {column} DROP NOT NULL",
     )
 
 

@@ -1,7 +1,12 @@
 """Random tables, created once with the mpp access method and once as heap tables."""
 
 import itertools
+import random
+from contextlib import suppress
 from dataclasses import dataclass
+
+import psycopg
+from psycopg.rows import TupleRow
 
 DISTRIBUTED_SCHEMA = "random_mpp"
 REFERENCE_SCHEMA = "random_heap"
@@ -32,6 +37,8 @@ COLUMN_TYPES = {
     "boolean": ("bool", ["true", "false"], ["true"]),
     "uuid": ("uuid", UUIDS, ["ffffffff-ffff-ffff-ffff-ffffffffffff"]),
 }
+# Their equal values can differ, so they cannot be keys of an incremental view.
+UNGROUPED_TYPES = ["numeric", "float8", "interval"]
 # Per SQL type, a value that is computed from the non-negative integer {}, for large tables.
 COMPUTED_VALUES = {
     "smallint": "{} % 30000 - 3",
@@ -128,6 +135,30 @@ def create_table(rng, connection, name, large_row_count):
         [DISTRIBUTED_SCHEMA, name, 10 ** rng.choice([1, 3, 6, 8, 9])],
     )
     return Table(name, column_types, method != "USING heap")
+
+
+def create_derived_tables(
+    rng: random.Random, connection: psycopg.Connection[TupleRow], table: Table
+) -> None:
+    """Add a copy and a view that can replace most scans of `table`, and pending rows."""
+    name = f"{DISTRIBUTED_SCHEMA}.{table.name}"
+    key, *other_columns = rng.sample(["k", "id"], 2) + list(table.column_types)[2:]
+    # A table without a unique key or a distribution key cannot have a copy.
+    with suppress(psycopg.errors.FeatureNotSupported):
+        connection.execute(
+            f"CREATE INDEX ON {name} USING mpp_copy ({key}) INCLUDE ({', '.join(other_columns)})"
+        )
+    keys = [c for c, sql_type in table.column_types.items() if sql_type not in UNGROUPED_TYPES]
+    connection.execute(
+        f"CREATE MATERIALIZED VIEW {name}_counts WITH (mpp.incremental)"
+        f" AS SELECT count(*) FROM {name} GROUP BY {', '.join(keys)}"
+    )
+    for statement in [
+        f"UPDATE {{}} SET k = id % 5 WHERE id % 6 = {rng.randrange(9)}",
+        f"DELETE FROM {{}} WHERE id % 8 = {rng.randrange(12)}",
+    ]:
+        for schema in [DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA]:
+            connection.execute(statement.format(f"{schema}.{table.name}"))
 
 
 def create_tables(rng, connection, large_row_count=0):
