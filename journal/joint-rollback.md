@@ -13,15 +13,38 @@ then accepted the old disk in one of three runs.
 | Flush on more nodes | Slows each commit, and a larger rollback defeats any number below all. Not built |
 | A start always needs all nodes | One lost node blocks each restart and promotion. Not built |
 | A start always waits a bounded time for all nodes | Delays each restart of only the coordinator beside a lost node, where there is no risk. Not built |
-| Wait only if the majority depends on restarted nodes, without a bound | Safe without a clock. But after a power failure, one broken machine keeps the cluster down until `--force`, and 0.2.1 promises that a majority suffices. Not built |
-| The same, for `mpp.peer_timeout` | Chosen |
+| Wait only if the majority depends on restarted nodes, without a bound | Safe without a clock. But after a power failure, one broken machine keeps the cluster down until `--force`, and 0.2.1 promised that a majority suffices. Chosen in 0.3.1, for its safety |
+| The same, for `mpp.peer_timeout` | Chosen in 0.3.0. It lost the commit if the informed node stayed down for longer |
 
 A node that a coordinator has activated since its start cannot have been rolled back, so a majority of those confirms at once.
-The timeout starts when a majority has accepted, so that nodes which start long after the coordinator still get all of it.
-It restarts when that majority is lost. At first it did not: a majority that answered, died and returned after the timeout
-confirmed an old disk at once, although the informed node was about to start.
+
+## Which nodes are awaited
+
+A breadth-first model explored removals, returns, drains, one copy of the disks and a commit, each stored on any half of the map, with up
+to five changes on three and five nodes. For each result it tried all sets of restarted and rolled-back nodes. A violation is a confirmed
+old disk while some node still has evidence against it.
+
+| Awaited nodes | Result |
+|---|---|
+| None, as after a timeout | Violation: copy, commit |
+| Those in the old disk's map | Violation: remove X, copy, list X again, commit. All but X are rolled back |
+| The same, if a removed node could never return | Safe, 33,548 states on five nodes |
+| All that are not drained | Safe, 57,853 states |
+| The same, if the operator ends a drain after the copy | Violation, as in the second row |
+| All | Safe, 69,984 states |
+
+So a removed node cannot be left out, however long ago it was removed: the old disk cannot know that it has not returned. A drained node is left
+out unless it can be reached, because a lost node in the middle of the list stays drained for good, and would block every restart. A node that a later resize
+has added is unknown to the disk anyway. In every run, a majority of nodes that had kept running was sufficient.
+
+## Cost
+
+After a restart of the whole cluster, one broken machine keeps it down until `mppctl start --force`, where 0.3.0 served after 5 s.
+`--force` first gives the running nodes 2 s to object.
 
 ## What remains
 
-If every node that knows a commit is rolled back or stays down beyond that timeout, the disks look exactly as after a
-power failure with a lost node. The start then loses the commit. `test_witnesses.py` has that case as an expected failure.
+If every awaited node that knows a commit is rolled back, no fix exists. Take the history in which all servers lost power when the copies were
+made: it has no such commit, and must restart without an operator. The disks of both histories are equal, so no rule can tell them apart.
+That takes the coordinator and half of the nodes, or four witnesses, and the others must miss the synchronization that runs every 0.5 s.
+`test_rollback_of_every_informed_disk_is_detected` has that case as an expected failure.

@@ -1,10 +1,9 @@
-# An old standby disk that accepts no sessions wins the votes (open)
+# An old standby disk that accepted no sessions won the votes
 
 - **Found by:** The review of the fix for `removed_node_elects_old_standby`.
-- **Symptom:** A removed and a stale node elect an old copy of the standby's disk, whose last checkpoint was during a
-  transaction with many savepoints. It gives no answer and loses nothing, but both servers then return 08006.
-  Stopping the standby and `mppctl detach-standby --force` recover the cluster.
-- **Cause:** `end_recovery_without_sessions` collects the votes without the worker's check of the disk.
-- **Fix:** Open; none was tried.
-- **Test:** `test_removed_node_elects_no_old_standby_without_sessions` in `tests/standby/test_old_coordinator_disks.py` is an
-  expected failure.
+- **Symptom:** A removed and a stale node elected an old copy of the standby's disk, whose last checkpoint was during a
+  transaction with many savepoints. Nothing was lost, but both servers then returned 08006.
+- **Cause:** `end_recovery_without_sessions` collected the votes without the worker's check of the disk.
+- **Fix:** The WAL receiver runs that check first. It reads the layout through the buffer pool, which needs no transaction.
+- **Test:** `test_removed_node_elects_no_old_standby_without_sessions`.
+- **Cost:** One more round trip before such a promotion.

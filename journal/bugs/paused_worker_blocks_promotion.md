@@ -9,7 +9,6 @@
 - **Remainder:** The independent test of the core paused only the postmaster, so that no client could connect. Its state
   in `/proc` now suspends the dispatcher's heartbeat. A periodic new connection of the standby was rejected: it also
   fails for reasons that must not replace a coordinator, such as a lock on `pg_authid`.
-- **Open:** The replaced server's sessions get only 08006, but stay open while its postmaster is paused. No fix was
-  tried; the succession worker could terminate them before it exits. The expected failure is
-  `test_replaced_coordinator_with_a_paused_postmaster_ends_its_sessions`.
+- **Sessions:** The replaced server's sessions got only 08006, but stayed open while its postmaster was paused
+  (`known_paused_postmaster`). The succession worker now terminates them itself, at no cost.
 - **Test:** `tests/standby/test_paused_workers.py`.

@@ -33,10 +33,9 @@ inline constexpr char kAttachedFileName[] = "mpp_standby_attached";
 // on a replication connection, which needs no catalog, no lock and no slot of max_connections.
 inline constexpr char kPartnerStatusSetting[] = "mpp.partner_status";
 
-// The last_error in mpp.nodes of a node that a started coordinator does not use yet.
-inline constexpr char kMajorityWaitReason[] =
-    "after its start, the coordinator waits for most data nodes, which could show that its disk is "
-    "old; if they are lost, run \"mppctl start --force\"";
+// Begins the last_error in mpp.nodes of a node that a started coordinator does not use yet. The
+// rest names the missing nodes.
+inline constexpr char kDiskCheckWaitPrefix[] = "after its start, the coordinator waits for";
 
 // The libpq parameters "host" and "port" of a standby that was attached after the coordinator's
 // start, which take precedence over those in its configuration.

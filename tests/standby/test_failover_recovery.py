@@ -275,7 +275,6 @@ def test_old_standby_disk_whose_wal_is_gone_is_replaced_at_its_start(hosts):
     assert rows == expected_rows
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="it presents its replayed position")
 def test_restarted_standby_with_an_apply_delay_is_promoted(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
         hosts.start()
@@ -290,6 +289,9 @@ def test_restarted_standby_with_an_apply_delay_is_promoted(tmp_path):
         hosts.standby.kill()
         hosts.run("start", hosts.standby)
         query = "SELECT 1 WHERE NOT pg_is_in_recovery()"
-        wait_until(
-            lambda: hosts.execute(query, hosts.standby), timeout=15, ignored_errors=(psycopg.Error,)
+        wait_until(lambda: hosts.execute(query, hosts.standby), ignored_errors=(psycopg.Error,))
+        count = wait_until(
+            lambda: hosts.execute("SELECT count(*) FROM notes", hosts.standby),
+            ignored_errors=(psycopg.Error,),
         )
+        assert count == [(5,)]

@@ -627,7 +627,6 @@ def test_slow_wal_switch_does_not_stop_the_coordinator(hosts):
     assert hosts.fetch_balance() == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the votes precede the disk check")
 def test_removed_node_elects_no_old_standby_without_sessions(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
         hosts.start()

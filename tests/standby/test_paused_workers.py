@@ -26,14 +26,13 @@ def test_coordinator_with_a_paused_worker_is_replaced(tmp_path, worker_name):
         wait_until(lambda: not old.get_pid())
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the postmaster ends them")
 def test_replaced_coordinator_with_a_paused_postmaster_ends_its_sessions(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
         hosts.start()
         with hosts.connect() as session, hosts.coordinator.pause("postmaster"):
             session_pid = session.info.backend_pid
             hosts.promote()
-            wait_until(lambda: not is_process_alive(session_pid), timeout=5)
+            wait_until(lambda: not is_process_alive(session_pid))
 
 
 def test_coordinator_in_an_endless_smart_shutdown_is_replaced(tmp_path):

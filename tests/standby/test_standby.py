@@ -225,7 +225,8 @@ def test_node_that_lost_its_vote_cannot_elect_a_second_coordinator(tmp_path):
         wait_until(lambda: all(path.exists() for path in vote_paths))
         hosts.coordinator.kill()
         first.kill()
-        vote_paths[0].unlink()
+        for path in first.data_directory.glob("mpp_election_votes*"):
+            path.unlink()
         for node in (first, hosts.standby):
             hosts.run("start", node)
         refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)

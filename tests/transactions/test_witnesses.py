@@ -1,7 +1,6 @@
 """In a large cluster, four witnesses store a commit's position, and every disk check meets one."""
 
 import shutil
-import time
 from functools import partial
 
 import psycopg
@@ -9,7 +8,7 @@ import pytest
 
 from harness import run_mppctl, wait_until
 from harness.accounts import run_in_background
-from harness.shards import wait_for_witnesses
+from harness.shards import wait_for_removal, wait_for_witnesses
 
 NODE_COUNT = 9
 SETTINGS = {"mpp.peer_timeout": "3s", "mpp.enable_witnesses": "on"}
@@ -88,50 +87,129 @@ def start_uninformed_majority(cluster):
     return nodes[1]
 
 
+def wait_for_awaited_node(cluster, node):
+    query = rf"SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'waits for all.*: {node.name}\)'"
+    wait_until(lambda: cluster.execute(query) == [(2,)])
+
+
 def test_restarted_majority_waits_for_the_node_that_detects_a_joint_rollback(start_cluster):
     cluster = start_cluster(3, {"mpp.peer_timeout": "5min"})
     informed_node = start_uninformed_majority(cluster)
-    query = "SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'waits up to mpp.peer_timeout'"
-    wait_until(lambda: cluster.execute(query) == [(2,)])
+    wait_for_awaited_node(cluster, informed_node)
     result = run_in_background(cluster.execute, "TABLE notes")
     start_nodes(cluster, [informed_node], "--timeout=3")
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         result.result()
 
 
-def test_objection_timeout_restarts_when_the_majority_is_lost(start_cluster):
-    timeout_seconds = 20
-    cluster = start_cluster(3, {"mpp.peer_timeout": f"{timeout_seconds}s"})
+def test_wait_for_objections_continues_when_the_majority_returns(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
     informed_node = start_uninformed_majority(cluster)
-    query = "SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'waits up to mpp.peer_timeout'"
-    wait_until(lambda: cluster.execute(query) == [(2,)])
+    wait_for_awaited_node(cluster, informed_node)
     cluster.data_nodes[2].kill()
-    time.sleep(timeout_seconds + 1)
+    expect_wait_for_node(cluster, informed_node)
     start_nodes(cluster, [cluster.data_nodes[2]], "--timeout=1")
-    wait_until(lambda: cluster.execute(query) == [(2,)])
-    result = run_in_background(cluster.execute, "TABLE notes")
-    start_nodes(cluster, [informed_node], "--timeout=1")
+    wait_for_awaited_node(cluster, informed_node)
+    expect_wait_for_node(cluster, informed_node)
+    expect_objection(cluster, informed_node)
+
+
+def expect_wait_for_node(cluster, node):
+    """Each attempt takes mpp.peer_timeout."""
+    for _ in range(2):
+        with pytest.raises(psycopg.OperationalError, match=f"nodes {node.name} have not") as error:
+            cluster.execute("TABLE notes")
+        assert "mppctl start --force" in error.value.diag.message_hint
+
+
+def expect_objection(cluster, node):
+    start_nodes(cluster, [node], "--timeout=1")
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE last_error ~ 'old copy'"))
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
-        result.result()
+        cluster.execute("TABLE notes")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no running node knows the commit")
 def test_joint_rollback_is_detected_while_the_only_informed_node_stays_down(start_cluster):
-    cluster = start_cluster(3)
-    start_uninformed_majority(cluster)
+    cluster = start_cluster(3, SETTINGS)
+    informed_node = start_uninformed_majority(cluster)
+    wait_for_awaited_node(cluster, informed_node)
+    expect_wait_for_node(cluster, informed_node)
+    start = run_mppctl("start", "--dir", cluster.directory, "--node=coordinator")
+    for output in (start.stderr, run_mppctl("status", "--dir", cluster.directory).stdout):
+        assert f'run "mppctl start --force" (missing: {informed_node.name})' in output
+    expect_objection(cluster, informed_node)
+
+
+def test_joint_rollback_is_detected_by_a_node_that_the_old_disk_has_removed(start_cluster):
+    cluster = start_cluster(3, SETTINGS | {"mpp.failover_delay": "100ms"}, has_mirrors=True)
+    *other_nodes, returned_node = cluster.data_nodes
+    servers = [cluster.coordinator, *other_nodes]
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    returned_node.kill()
+    wait_for_removal(cluster, returned_node)
+    with cluster.coordinator.pause():
+        old_disks = [node.copy_disk(f"old_{node.name}") for node in other_nodes]
+        old_disks.insert(0, cluster.coordinator.copy_disk())
+    cluster.start()
+    cluster.execute(NOTE)
+    cluster.kill()
+    for server, old_disk in zip(servers, old_disks, strict=True):
+        server.restore_disk(old_disk)
+    start_nodes(cluster, servers, "--timeout=3")
+    wait_for_awaited_node(cluster, returned_node)
+    expect_wait_for_node(cluster, returned_node)
+    expect_objection(cluster, returned_node)
+
+
+def test_restart_beside_a_lost_node_needs_force_until_that_is_drained(start_cluster):
+    cluster = start_cluster(3, SETTINGS | {"mpp.failover_delay": "100ms"}, has_mirrors=True)
+    *other_nodes, lost_node = cluster.data_nodes
+    servers = [cluster.coordinator, *other_nodes]
+    cluster.execute(f"CREATE TABLE notes (id int) USING heap; {NOTE}")
+    lost_node.kill()
+    wait_for_removal(cluster, lost_node)
+    cluster.kill()
+    start_nodes(cluster, servers, "--timeout=3")
+    wait_for_awaited_node(cluster, lost_node)
+    run_mppctl("start", "--dir", cluster.directory, "--node=coordinator", "--force")
+    assert cluster.execute("TABLE notes") == [(1,)]
+
+    path, entry = cluster.directory / "cluster.toml", f'name = "{lost_node.name}"'
+    path.write_text(path.read_text().replace("'", '"').replace(entry, f"{entry}\ndrained = true"))
+    run_mppctl("resize", "--dir", cluster.directory, "--config", path)
+    cluster.kill()
+    start_nodes(cluster, servers, "--timeout=3")
+    wait_until(lambda: cluster.execute("TABLE notes"), ignored_errors=(psycopg.OperationalError,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining disk knows the commit")
+def test_rollback_of_every_informed_disk_is_detected(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    restore_disks_from_before_commit(cluster, [coordinator, *nodes[:5]], lost_nodes=nodes[5:])
+    start_nodes(cluster, cluster.nodes)
     wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
     assert not is_past_error(cluster, "TABLE notes", "disk is an old copy")
+
+
+def test_only_informed_witness_is_awaited(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    restore_disks_from_before_commit(cluster, [coordinator, *nodes[:3]], lost_nodes=nodes[4:5])
+    start_nodes(cluster, [node for node in cluster.nodes if node != nodes[3]], "--timeout=3")
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE last_error ~ ': data3.$'"))
+    expect_wait_for_node(cluster, nodes[3])
+    expect_objection(cluster, nodes[3])
 
 
 def test_disabled_witnesses_are_needed_for_one_more_start(cluster):
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
     cluster.execute(NOTE)
-    cluster.kill()
-    start_nodes(cluster, [coordinator, *nodes[4:]], "--set=mpp.enable_witnesses=off", "--timeout=3")
-    wait_for_answers(cluster, 5)
-    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
-        cluster.execute("TABLE notes")
-    start_nodes(cluster, nodes[:1], "--timeout=3")
+    for node in (coordinator, *nodes[1:4]):
+        node.kill()
+    with nodes[0].pause():
+        start_nodes(cluster, [coordinator], "--set=mpp.enable_witnesses=off", "--timeout=3")
+        wait_for_answers(cluster, 5)
+        with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+            cluster.execute("TABLE notes")
     wait_for_witnesses(cluster, [])
     assert cluster.execute("TABLE notes") == [(1,)]
 
@@ -235,4 +313,6 @@ def test_restarted_server_wins_an_election_only_with_two_witnesses(start_cluster
     assert "is being promoted" not in log
     assert "commits without a standby" not in log
     start_nodes(cluster, nodes[:1], "--timeout=3")
+    wait_until(lambda: "commits without a standby" in survivor.read_log()[log_offset:])
+    start_nodes(cluster, nodes[1:4], "--timeout=3")
     wait_until(lambda: cluster.execute(NOTE, survivor) == [], ignored_errors=(psycopg.Error,))

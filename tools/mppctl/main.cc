@@ -116,8 +116,9 @@ void add_commands(CLI::App& application, Options& options) {
       application, "attach-standby",
       "Replace this machine's standby or former coordinator by a copy of the coordinator",
       attach_standby, options);
-  start->add_flag("--force", options.is_forced,
-                  "Go on without most data nodes; the coordinator's disk must be current");
+  start->add_flag(
+      "--force", options.is_forced,
+      "Go on without the data nodes that are down; the coordinator's disk must be current");
   for (CLI::App* command : {promote, detach, attach}) {
     command->add_flag("--force", options.is_forced,
                       "Go on without the votes of most data nodes; the partner must stay down");

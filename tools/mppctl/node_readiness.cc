@@ -53,9 +53,8 @@ class NodeWait {
         return;
       }
     }
-    if (!wait_until_usable()) {
-      fmt::print(stderr, "mppctl: warning: the servers are running, but {}\n",
-                 mpp::kMajorityWaitReason);
+    if (const std::string reason = wait_until_usable(); !reason.empty()) {
+      fmt::print(stderr, "mppctl: warning: the servers are running, but {}\n", reason);
       return;
     }
     if (!indexes.empty()) wait_for_catch_up(indexes);
@@ -82,22 +81,22 @@ class NodeWait {
            (is_coordinator_selected_ && Server(*node, directory_).get_status().state == "running");
   }
 
-  // Returns false if the awaited nodes lack only the answers of nodes that are not awaited.
-  bool wait_until_usable() {
+  // Returns the coordinator's reason if the awaited nodes lack only the answers of other nodes.
+  std::string wait_until_usable() {
     const Clock::time_point refusal_deadline =
         Clock::now() + (local_coordinator_ ? kLocalReconnectionTimeout : kReconnectionTimeout);
     std::string problems;
-    bool needs_other_nodes = false;
+    std::string wait_reason;
     const auto are_all_up = [&] {
       problems.clear();
-      needs_other_nodes = false;
+      wait_reason.clear();
       bool is_refused = false;
       for (const auto& row : execute_query(kUnusableNodesQuery)) {
         const auto entry = std::ranges::find(config_.nodes, row[0], &NodeConfig::name);
         const NodeConfig* node = entry == config_.nodes.end() ? nullptr : &*entry;
         if (!is_awaited(node, row[3])) continue;
-        if (row[1] == "connecting" && row[2] == mpp::kMajorityWaitReason) {
-          needs_other_nodes = true;
+        if (row[1] == "connecting" && row[2].starts_with(mpp::kDiskCheckWaitPrefix)) {
+          wait_reason = row[2];
           continue;
         }
         problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
@@ -117,10 +116,11 @@ class NodeWait {
     };
     if (!wait_until(are_all_up, deadline_)) {
       throw_error(
-          "the coordinator is running, but did not reach all nodes within --timeout ({} s):{}",
-          options_.timeout_seconds, problems);
+          "the coordinator is running, but did not reach all nodes within --timeout ({} s):{}{}",
+          options_.timeout_seconds, problems,
+          wait_reason.empty() ? "" : "\nIt serves nothing yet: " + wait_reason);
     }
-    return !needs_other_nodes;
+    return wait_reason;
   }
 
   void wait_for_catch_up(const std::vector<size_t>& indexes) {

@@ -112,8 +112,12 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
   if (partner == nullptr) return std::nullopt;
   try {
     Connection connection = connect_to_node(config, *partner, timeout_seconds);
-    if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
+    const bool is_replica = connection.fetch_value("SELECT pg_is_in_recovery()") == "t";
     const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+    if (is_replica) {
+      const bool has_won = status && status->state.role == CoordinatorRole::kPromoting;
+      return PartnerState{true, has_won ? UINT32_MAX : 0};
+    }
     if (!status || status->state.role == CoordinatorRole::kStandby) return PartnerState{};
     // The data nodes have rejected the partner, for example as left over from before a restore.
     if (status->history_state == mpp::HistoryState::kOutdated) return PartnerState{};
@@ -403,6 +407,13 @@ std::optional<Server> find_local_coordinator(const ClusterConfig& config,
     }
   }
   return std::nullopt;
+}
+
+bool wait_until_superseded(const ClusterConfig& config, const Server& server) {
+  // The nodes' votes precede the standby's report that it has won.
+  constexpr std::chrono::seconds kReportTimeout{2};
+  return config.has_standby() &&
+         wait_until([&] { return is_superseded(config, server); }, Clock::now() + kReportTimeout);
 }
 
 std::optional<Server> extract_unattached_standby(const ClusterConfig& config,

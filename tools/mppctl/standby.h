@@ -16,6 +16,8 @@ void add_local_standby(ClusterConfig& config);
 // For a server of the coordinator's pair: kCoordinator if it acts as one, else kStandby.
 Role get_coordinator_role(const Server& server);
 bool is_acting_coordinator(const Server& server);
+// Returns whether the coordinator is being replaced by its standby, or has been.
+bool wait_until_superseded(const ClusterConfig& config, const Server& server);
 // Returns whether the server is a standby that is stopped, or whose coordinator does not answer.
 bool is_disconnected_standby(const ClusterConfig& config, const Server& server);
 

@@ -235,7 +235,11 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
           Clock::now() + std::chrono::seconds(options.timeout_seconds), &lock};
 }
 
-void start_cluster(const Options& options) {
+namespace {
+
+// A coordinator stops itself if its standby is promoted during its start. With `may_repeat`, the
+// command then begins again, and skips that server.
+void start_servers(const Options& options, bool may_repeat) {
   const fs::path directory = get_cluster_directory(options);
   fs::create_directories(directory);
   std::optional<FileDescriptor> lock = lock_directory(directory, options.get_timeout());
@@ -314,35 +318,46 @@ void start_cluster(const Options& options) {
   }
 
   try {
-    run_in_parallel(servers.size(), [&](size_t index) { servers[index].start(context); });
-  } catch (const std::exception&) {
-    // A server that is only slow continues its recovery.
-    if (Clock::now() < context.deadline) {
-      for (const Server& server : stopped_servers) server.stop(true, context.deadline);
+    try {
+      run_in_parallel(servers.size(), [&](size_t index) { servers[index].start(context); });
+    } catch (const std::exception&) {
+      // A server that is only slow continues its recovery.
+      if (Clock::now() < context.deadline) {
+        for (const Server& server : stopped_servers) server.stop(true, context.deadline);
+      }
+      throw;
     }
-    throw;
+    if (options.is_forced) confirm_coordinator_disk(config, servers);
+    run_in_parallel(servers.size(),
+                    [&](size_t index) { install_extension(servers[index], config, context); });
+    if (standby) {
+      create_standby(config, *standby, context, options.is_forced);
+    } else if (const std::optional<Server> outdated =
+                   find_standby_with_wal_gap(config, servers, context.deadline)) {
+      create_standby(config, *outdated, context, false);
+    }
+    if (finish_upgrade(config, directory, options, context))
+      context.deadline = Clock::now() + options.get_timeout();
+    store_password(config, directory);
+    for (const Server& server : servers) make_referenced_tables_logged(config, server, options);
+    // The remaining steps only wait, and must not delay a stop.
+    lock.reset();
+    wait_for_data_nodes(config, directory, options, context.deadline);
+    if (config.mirror_count >= count_zones(config)) {
+      fmt::print(stderr,
+                 "With one data node, each row has only one copy until the cluster is resized.\n");
+    }
+    wait_for_attachment(config, servers, context.deadline);
+  } catch (const std::runtime_error&) {
+    const auto replaced = std::ranges::find_if(stopped_servers, [&](const Server& server) {
+      return may_repeat && server.get_node().is_coordinator() && !is_replica(server) &&
+             wait_until_superseded(config, server);
+    });
+    if (replaced == stopped_servers.end()) throw;
+    replaced->stop(true, context.deadline);
+    lock.reset();
+    return start_servers(options, false);
   }
-  if (options.is_forced) confirm_coordinator_disk(config, servers);
-  run_in_parallel(servers.size(),
-                  [&](size_t index) { install_extension(servers[index], config, context); });
-  if (standby) {
-    create_standby(config, *standby, context, options.is_forced);
-  } else if (const std::optional<Server> outdated =
-                 find_standby_with_wal_gap(config, servers, context.deadline)) {
-    create_standby(config, *outdated, context, false);
-  }
-  if (finish_upgrade(config, directory, options, context))
-    context.deadline = Clock::now() + options.get_timeout();
-  store_password(config, directory);
-  for (const Server& server : servers) make_referenced_tables_logged(config, server, options);
-  // The remaining steps only wait, and must not delay a stop.
-  lock.reset();
-  wait_for_data_nodes(config, directory, options, context.deadline);
-  if (config.mirror_count >= count_zones(config)) {
-    fmt::print(stderr,
-               "With one data node, each row has only one copy until the cluster is resized.\n");
-  }
-  wait_for_attachment(config, servers, context.deadline);
   if (const auto coordinator = std::ranges::find_if(servers, is_acting_coordinator);
       coordinator != servers.end()) {
     fmt::print(
@@ -353,5 +368,9 @@ void start_cluster(const Options& options) {
         coordinator->get_node().port);
   }
 }
+
+}  // namespace
+
+void start_cluster(const Options& options) { start_servers(options, true); }
 
 }  // namespace mppctl

@@ -16,10 +16,12 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "coordinator/cluster/shared/start_positions.h"
+#include "coordinator/failover/apply_delay.h"
 #include "coordinator/failover/client_redirection.h"
 #include "coordinator/failover/partner_link.h"
 #include "coordinator/failover/read_confirmation.h"
@@ -190,35 +192,6 @@ void request_promotion() {
   call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
 }
 
-// After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
-// nor the worker until the coordinator has sent more WAL. If the coordinator is lost, the recovery
-// must therefore end first. That cannot be undone, so the WAL receiver collects the votes before,
-// and the worker later gets the same ones.
-void end_recovery_without_sessions() {
-  // A standby has no dispatcher, so this is the time since its shared memory was created.
-  const auto uptime = get_node_status(0).get_downtime();
-  if (HotStandbyActive() || promotion_delay_ms == 0 ||
-      uptime < std::chrono::milliseconds(promotion_delay_ms) * kStartupDelayFactor)
-    return;
-  const std::vector<ElectionRecord> records = read_state(true).records;
-  if (records.empty() || records.back().voters.size() < kMinAutomaticVoterCount) return;
-  const ElectionRecord& record = records.back();
-  const auto client =
-      start_requests(record.voters, {record.id, Candidate::kStandby, read_replayed_progress()});
-  for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
-    std::this_thread::sleep_for(kTickInterval);
-    const auto votes = list_replies<VoteReply>(*client);
-    const size_t missing_vote_count = std::ranges::count_if(
-        votes, [](const auto& vote) { return !vote || vote->candidate != Candidate::kStandby; });
-    // This process cannot read which nodes are the witnesses.
-    if (are_witnesses_enabled() && should_have_witnesses(votes.size()) &&
-        has_witness_commit_quorum(missing_vote_count))
-      continue;
-    if (count_votes(record, votes, Candidate::kStandby, false) == ElectionResult::kWon)
-      return request_promotion();
-  }
-}
-
 // An old disk may not know the partner as its standby, and the nodes refuse its connections.
 bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStatus& own_status) {
   return partner && partner->state.role != CoordinatorRole::kStandby &&
@@ -255,24 +228,63 @@ std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {
   return ReplayCheck{std::move(*cluster), std::move(client)};
 }
 
+// Returns whether `is_complete` accepts the replies within kVoteTimeout.
+template <typename Reply>
+bool wait_for_replies(CandidateClient& client, const auto& is_complete) {
+  for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
+    std::this_thread::sleep_for(kTickInterval);
+    if (is_complete(list_replies<Reply>(client))) return true;
+  }
+  return false;
+}
+
+// After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
+// nor the worker until the coordinator has sent more WAL. If the coordinator is lost, the recovery
+// must therefore end first. That cannot be undone, so the WAL receiver checks the disk and collects
+// the votes before, and the worker later gets the same ones.
+void end_recovery_without_sessions() {
+  // A standby has no dispatcher, so this is the time since its shared memory was created.
+  const auto uptime = get_node_status(0).get_downtime();
+  if (HotStandbyActive() || promotion_delay_ms == 0 ||
+      uptime < std::chrono::milliseconds(promotion_delay_ms) * kStartupDelayFactor)
+    return;
+  const std::vector<ElectionRecord> records = read_state(true).records;
+  if (records.empty() || records.back().voters.size() < kMinAutomaticVoterCount) return;
+  verify_snapshot_file();
+  const CommitProgress progress = read_replayed_progress();
+  const std::optional<ReplayCheck> check = start_replay_check(progress);
+  if (!check || !wait_for_replies<DiskCheckReply>(*check->client, [&](const auto& replies) {
+        return check->cluster.is_disk_accepted(replies);
+      }))
+    return;
+  const ElectionRecord& record = records.back();
+  const auto client = start_requests(record.voters, {record.id, Candidate::kStandby, progress});
+  if (wait_for_replies<VoteReply>(*client, [&](const auto& votes) {
+        return count_votes(record, votes, Candidate::kStandby, false) == ElectionResult::kWon;
+      }))
+    request_promotion();
+}
+
 // A voter may have lost its vote for the coordinator with its disk, or have been restored from a
-// backup. An attached standby has flushed every commit and epoch that a node knows.
-void correct_repeated_votes(const ElectionRecord& record,
-                            std::optional<CommitProgress> disk_progress,
+// backup, or follow a disk that has won an earlier record. An attached standby has flushed every
+// commit and epoch that a node knows. Returns false if it has not replayed one of those epochs.
+bool correct_repeated_votes(std::optional<CommitProgress> disk_progress,
                             std::span<std::optional<VoteReply>> votes) {
   const XLogRecPtr wal_end = disk_progress ? disk_progress->wal_position
                                            : std::max(GetWalRcvFlushRecPtr(nullptr, nullptr),
                                                       GetXLogReplayRecPtr(nullptr));
-  for (size_t index = 0; index < votes.size(); ++index) {
-    std::optional<VoteReply>& vote = votes[index];
+  const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+  bool has_all_epochs = true;
+  for (std::optional<VoteReply>& vote : votes) {
     if (!vote || vote->candidate != Candidate::kStandby) continue;
     if (vote->commit_position > wal_end) {
       vote->candidate = Candidate::kCoordinator;
-    } else if (vote->incarnation != record.voters[index].incarnation) {
-      const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
-      if (cluster && !cluster->has_epoch(vote->epoch_id)) vote.reset();
+    } else if (cluster && !cluster->has_epoch(vote->epoch_id)) {
+      vote.reset();
+      has_all_epochs = false;
     }
   }
+  return has_all_epochs;
 }
 
 class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
@@ -297,7 +309,10 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
       observation.is_replication_stalled = monitor_.is_replication_stalled();
       // A standby that an old disk has attached would prove nothing about that disk.
       observation.is_replica_current = monitor_.is_replica_current() && is_history_confirmed();
-      observation.voters = list_voters();
+      // Only a unanimous vote could win a record without the nodes' incarnations.
+      const std::vector<ElectionRecord> records = failover_.get_status().state.records;
+      observation.voters =
+          records.empty() || are_voters_known() ? list_voters() : records.back().voters;
     }
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
@@ -315,6 +330,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     const CoordinatorState previous_state = failover_.get_status().state;
     failover_.run_tick(observation, delays);
     log_blocked_promotion(delays);
+    set_apply_delay_suspension(std::exchange(needs_replay_, false));
     if (const auto& partner = observation.partner) {
       const std::vector<ElectionRecord>& records = partner->state.records;
       partner_election_id_ = records.empty() || partner->is_replay_blocked ? 0 : records.back().id;
@@ -555,7 +571,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     }
     if (!client) client = start_requests(record.voters, {record.id, candidate, progress});
     auto votes = list_replies<VoteReply>(*client);
-    if (is_standby) correct_repeated_votes(record, disk_progress_, votes);
+    if (is_standby)
+      needs_replay_ = !correct_repeated_votes(disk_progress_, votes) || disk_progress_;
     return votes;
   }
 
@@ -580,6 +597,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   std::optional<ReplayCheck> promotion_check_;
   int promotion_check_tick_count_ = 0;
   bool is_disk_accepted_ = false;
+  // Whether the election of this tick depends on how much WAL has been replayed.
+  bool needs_replay_ = false;
   std::optional<CommitProgress> disk_progress_ = read_start_progress();
   std::optional<uint64_t> first_partner_position_;
   // The token that this coordinator's standby last reported, or 0.
@@ -611,7 +630,10 @@ void run_worker() {
   before_shmem_exit([](int, Datum) { delete worker; }, 0);
   if (!RecoveryInProgress()) set_recovered_position(GetFlushRecPtr(nullptr));
   worker = new CoordinatorFailoverWorker;
-  while (!ShutdownRequestPending && worker->run_tick()) wait_for_event(kTickInterval);
+  for (; !ShutdownRequestPending; wait_for_event(kTickInterval)) {
+    // A paused postmaster would not end the sessions.
+    if (!worker->run_tick()) return terminate_client_sessions();
+  }
 }
 
 }  // namespace
@@ -639,6 +661,7 @@ void initialize_coordinator_failover() {
         initialize_standby_requirement(must_commits_wait(read_state(has_standby_signal()).role));
       });
   if (has_standby_signal()) raise_standby_limits();
+  initialize_apply_delay_suspension();
   initialize_read_confirmation();
   initialize_shared_status();
   initialize_stream_gate(end_recovery_without_sessions);

@@ -15,22 +15,29 @@ namespace mpp {
 namespace {
 
 size_t count_replies(const std::set<NodeIndex>& nodes, ReplayedCluster::Replies replies) {
-  return std::ranges::count_if(nodes, [&](NodeIndex index) { return replies[index].has_value(); });
+  return std::ranges::count_if(
+      nodes, [&](NodeIndex index) { return index < replies.size() && replies[index].has_value(); });
 }
 
 }  // namespace
 
 std::optional<ReplayedCluster> ReplayedCluster::read_state() {
   std::optional<ReplayedCluster> cluster;
-  call_postgres(StartTransactionCommand);
+  // An auxiliary process has a resource owner for buffers, and cannot start a transaction.
+  if (!AmWalReceiverProcess()) call_postgres(StartTransactionCommand);
   if (const std::optional<ClusterLayout> layout = read_replayed_layout()) {
     cluster.emplace();
     for (const ClusterNode& node : layout->nodes) cluster->nodes_.push_back({node.host, node.port});
     cluster->node_sets_ = {read_quorum_nodes(*layout), list_nodes_with_replicas(layout->map)};
+    cluster->awaited_nodes_ = cluster->node_sets_[0];
+    cluster->awaited_nodes_.insert(cluster->node_sets_[1].begin(), cluster->node_sets_[1].end());
+    for (NodeIndex index = 0; index < layout->nodes.size(); ++index) {
+      if (!layout->nodes[index].is_drained) cluster->awaited_nodes_.insert(index);
+    }
     cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();
   }
-  call_postgres(CommitTransactionCommand);
+  if (!AmWalReceiverProcess()) call_postgres(CommitTransactionCommand);
   return cluster;
 }
 
@@ -69,12 +76,13 @@ bool ReplayedCluster::is_disk_accepted(Replies replies) const {
 // A node that has restarted since `record` may have a disk that lacks a commit, but is newer than
 // the replayed vote numbers. As in an election, it counts only if all nodes answer.
 bool ReplayedCluster::is_read_confirmed(Replies replies, const ElectionRecord& record) const {
+  const bool have_all_answered = count_replies(awaited_nodes_, replies) == awaited_nodes_.size();
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
     const auto is_accepted = [&](NodeIndex index) {
       if (index >= replies.size()) return false;
       const std::optional<DiskCheckReply>& reply = replies[index];
       return reply && !is_objection(reply) && has_current_disk(replies, index) &&
-             (count_replies(nodes, replies) == nodes.size() ||
+             (have_all_answered ||
               std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
     };
     return has_confirmation_quorum(std::ranges::count_if(nodes, is_accepted), nodes.size()) &&

@@ -37,6 +37,8 @@ class ReplayedCluster {
   std::vector<Voter> nodes_;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets_;
+  // The nodes that may know a later commit.
+  std::set<NodeIndex> awaited_nodes_;
   // Most of these may store a later commit instead.
   std::set<NodeIndex> witnesses_;
   ReplayedHistory history_;

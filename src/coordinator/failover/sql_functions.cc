@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/failover/shared_status.h"
 #include "coordinator/failover/voters.h"
@@ -101,10 +100,7 @@ Datum mpp_run_succession_command(PG_FUNCTION_ARGS) {
   const char* name = text_to_cstring(PG_GETARG_TEXT_PP(0));
   const std::chrono::seconds timeout(PG_GETARG_INT32(1));
   if (strcmp(name, "confirm_disk") == 0) {
-    mpp::call_cpp([] {
-      mpp::get_control_state().is_minority_accepted = true;
-      mpp::confirm_history();
-    });
+    mpp::call_cpp(mpp::force_history_confirmation);
     PG_RETURN_TEXT_P(cstring_to_text("complete"));
   }
   PG_RETURN_TEXT_P(cstring_to_text(

@@ -21,6 +21,15 @@ std::vector<Voter> list_voters() {
   return available_voters.size() >= kMinAutomaticVoterCount ? available_voters : all_voters;
 }
 
+bool are_voters_known() {
+  if (get_shared_state().dispatcher_start_count == 0) return false;
+  for (NodeIndex index = 0; index < get_cluster_nodes().size(); ++index) {
+    const NodeStatus& status = get_node_status(index);
+    if (status.incarnation == 0 && status.get_state() == NodeState::kConnecting) return false;
+  }
+  return true;
+}
+
 std::vector<Voter> list_lost_majority(bool is_dispatcher_stalled) {
   std::vector<Voter> lost_nodes;
   size_t active_count = 0;

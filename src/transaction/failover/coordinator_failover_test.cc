@@ -10,6 +10,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "common/redundant_file.h"
 #include "transaction/failover/vote_file.h"
 
 namespace mpp {
@@ -259,7 +260,7 @@ TEST(VoteFileTest, CandidateWithAnOldDiskGetsNoVote) {
   EXPECT_THROW(cast_vote(path, {1, Candidate::kStandby, {{9, 500}}}, known), Error);
   EXPECT_THROW(cast_vote(path, {1, Candidate::kStandby, {{10, 499}}}, known), Error);
   EXPECT_EQ(cast_vote(path, {1, Candidate::kCoordinator, known}, known), Candidate::kCoordinator);
-  std::filesystem::remove(path);
+  remove_redundant_file(path);
 }
 
 TEST(VoteFileTest, KeepsTheFirstVoteOfEachElection) {
@@ -267,7 +268,11 @@ TEST(VoteFileTest, KeepsTheFirstVoteOfEachElection) {
   EXPECT_EQ(cast_vote(path, {1, Candidate::kStandby}), Candidate::kStandby);
   EXPECT_EQ(cast_vote(path, {2, Candidate::kCoordinator}), Candidate::kCoordinator);
   EXPECT_EQ(cast_vote(path, {1, Candidate::kCoordinator}), Candidate::kStandby);
+  std::filesystem::resize_file(path, 1);
+  EXPECT_EQ(cast_vote(path, {1, Candidate::kCoordinator}), Candidate::kStandby);
   std::filesystem::remove(path);
+  EXPECT_EQ(cast_vote(path, {2, Candidate::kStandby}), Candidate::kCoordinator);
+  remove_redundant_file(path);
 }
 
 // Statuses are delayed and lost, servers and nodes restart, the voters change, and one node loses

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/redundant_file.h"
 #include "common/serialization.h"
-#include "common/small_file.h"
 
 namespace mpp {
 namespace {
@@ -13,7 +13,7 @@ constexpr std::string_view kFormatMarker = "\3\377\377\377";
 
 std::vector<VoteRequest> read_votes(const std::filesystem::path& path) {
   using Votes = std::vector<VoteRequest>;
-  const std::optional<std::string> content = read_small_file(path);
+  const std::optional<std::string> content = read_redundant_file(path);
   if (!content) return {};
   if (content->starts_with(kFormatMarker))
     return deserialize<Votes>(content->substr(kFormatMarker.size()), sqlstate::kDataCorrupted);
@@ -41,7 +41,7 @@ Candidate cast_vote(const std::filesystem::path& path, const VoteRequest& reques
   }
   if (vote == votes.end()) vote = votes.insert(vote, request);
   // An earlier attempt may have failed after the rename, so an existing vote is flushed too.
-  write_small_file(path, std::string(kFormatMarker) + serialize(votes));
+  write_redundant_file(path, std::string(kFormatMarker) + serialize(votes));
   return vote->candidate;
 }
 

@@ -85,6 +85,8 @@ ClusterLayout load_verified_layout() {
   try {
     ClusterLayout layout = load_layout();
     read_retained_snapshots();
+    read_start_positions(StartKind::kFirstWithoutEpoch);
+    read_start_positions(StartKind::kFirstUnreplicated);
     return layout;
   } catch (const Error& error) {
     for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {

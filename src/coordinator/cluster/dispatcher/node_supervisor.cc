@@ -11,15 +11,11 @@
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
-#include "transaction/quorum.h"
 
 namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kReleasedReconnectDelay{500};
-constexpr char kObjectionWaitReason[] =
-    "most data nodes have restarted with the coordinator, so it waits up to mpp.peer_timeout for "
-    "the others, which could show that its disk is old";
 
 // Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
 // vote, come back with an old disk and pass the handshake before the vote is counted.
@@ -45,6 +41,14 @@ std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
   return shard_ids;
 }
 
+// Returns the nodes that may store the position of the next commit.
+std::set<NodeIndex> list_position_nodes() {
+  std::set<NodeIndex> nodes = list_nodes_with_replicas();
+  nodes.merge(list_quorum_nodes());
+  for (const NodeIndex index : get_witnesses().nodes) nodes.insert(index);
+  return nodes;
+}
+
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
     return shard.replicas.size() == 1 && shard.get_leader_node() == node_index &&
@@ -60,7 +64,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
     : first_vote_number_(first_vote_number),
       history_(std::move(history)),
       wake_main_thread_(std::move(wake_main_thread)),
-      objection_timeout_(options.peer_timeout),
+      upgrade_objection_deadline_(std::chrono::steady_clock::now() + options.peer_timeout),
       mesh_(std::move(options),
             {.on_message = [this](Message message) { handle_message(std::move(message)); },
              .on_connect = [this](NodeIndex index) { start_handshake(index); },
@@ -69,7 +73,6 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                    nodes_[index].has_timed_out = mesh_.has_timed_out(index);
                    nodes_[index].outdated_disk_id = 0;
                    nodes_[index].deferred_activation.reset();
-                   nodes_[index].has_accepted_on_connection = false;
                    if (!nodes_[index].is_released) set_node_state(index, NodeState::kDown, reason);
                    router_.announce_node_loss(index);
                  },
@@ -169,8 +172,7 @@ void NodeSupervisor::activate_node(NodeIndex node_index, bool is_disk_outdated) 
     return;
   }
   if (NodeStatus& status = get_node_status(node_index);
-      status.get_last_error() == kMajorityWaitReason ||
-      status.get_last_error() == kObjectionWaitReason) {
+      status.get_last_error().starts_with(kDiskCheckWaitPrefix)) {
     status.set_state(NodeState::kConnecting, "it waited for the other data nodes");
   }
   uint64_t& min_vote_number = nodes_[node_index].min_vote_number;
@@ -188,44 +190,59 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
 }
 
-bool NodeSupervisor::has_quorum(const std::set<NodeIndex>& listed_nodes,
-                                bool Node::* has_accepted) const {
+ActivationReplies NodeSupervisor::count_replies(const std::set<NodeIndex>& listed_nodes,
+                                                bool Node::* has_accepted) const {
   const auto count_nodes = [&](const auto& indexes, bool Node::* flag) -> size_t {
     return std::ranges::count_if(indexes, [&](NodeIndex index) { return nodes_[index].*flag; });
   };
   const std::vector<NodeIndex> witnesses = get_witnesses().nodes;
-  const ActivationReplies replies{.accepted_count = count_nodes(listed_nodes, has_accepted),
-                                  .answered_count = count_nodes(listed_nodes, &Node::has_answered),
-                                  .have_witnesses_accepted = has_witness_confirmation_quorum(
-                                      count_nodes(witnesses, has_accepted), witnesses.size())};
-  const bool is_half_enough =
-      is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= upgrade_objection_deadline_;
-  return has_activation_quorum(replies, listed_nodes.size()) ||
-         (is_half_enough &&
-          has_upgrade_activation_quorum(replies.accepted_count, listed_nodes.size()));
+  return {.accepted_count = count_nodes(listed_nodes, has_accepted),
+          .answered_count = count_nodes(listed_nodes, &Node::has_answered),
+          .have_witnesses_accepted = has_witness_confirmation_quorum(
+              count_nodes(witnesses, has_accepted), witnesses.size())};
+}
+
+// A node without replicas may have got some after this disk was copied. A drained one gets none
+// unless the operator says so, and is awaited only while it can be reached.
+std::set<NodeIndex> NodeSupervisor::list_awaited_nodes() const {
+  std::set<NodeIndex> awaited_nodes = list_position_nodes();
+  const std::vector<ClusterNode>& cluster_nodes = get_cluster_nodes();
+  for (NodeIndex index = 0; index < cluster_nodes.size(); ++index) {
+    if (!cluster_nodes[index].is_drained || nodes_[index].has_objected ||
+        get_node_status(index).get_state() == NodeState::kConnecting)
+      awaited_nodes.insert(index);
+  }
+  std::erase_if(awaited_nodes, [&](NodeIndex index) {
+    return nodes_[index].has_answered && !nodes_[index].has_objected;
+  });
+  return awaited_nodes;
 }
 
 // A restarted node may have an old disk from the time of the coordinator's, which cannot tell. So
-// the quorum is conclusive only without such nodes. Otherwise the others get time to object.
+// a quorum is conclusive only without such nodes. Otherwise each node must have had its say.
 void NodeSupervisor::check_confirmation() {
+  bool has_quorum = true;
+  bool has_conclusive_quorum = true;
+  const bool is_half_enough =
+      is_half_of_nodes_allowed() && std::chrono::steady_clock::now() >= upgrade_objection_deadline_;
   // A disk from within a change of the set of nodes may lack a commit of either set.
-  const std::array node_sets{list_quorum_nodes(), list_nodes_with_replicas()};
-  const auto have_quorums = [&](bool Node::* has_accepted) {
-    return std::ranges::all_of(node_sets,
-                               [&](const auto& nodes) { return has_quorum(nodes, has_accepted); });
-  };
-  if (!have_quorums(&Node::has_accepted_disk)) return;
-  const auto now = std::chrono::steady_clock::now();
-  if (!have_quorums(&Node::has_accepted_on_connection)) {
-    objection_deadline_.reset();
-  } else if (!objection_deadline_) {
-    objection_deadline_ = now + objection_timeout_;
+  for (const std::set<NodeIndex>& nodes : {list_quorum_nodes(), list_nodes_with_replicas()}) {
+    const ActivationReplies replies = count_replies(nodes, &Node::has_accepted_disk);
+    const ActivationReplies running = count_replies(nodes, &Node::has_accepted_without_restart);
+    has_quorum &= has_activation_quorum(replies, nodes.size());
+    has_conclusive_quorum &=
+        (has_confirmation_quorum(running.accepted_count, nodes.size()) &&
+         running.have_witnesses_accepted) ||
+        (is_half_enough && has_upgrade_activation_quorum(replies.accepted_count, nodes.size()));
   }
-  if (have_quorums(&Node::has_accepted_without_restart) ||
-      (objection_deadline_ && now >= *objection_deadline_)) {
-    return confirm_history();
-  }
-  const char* reason = objection_deadline_ ? kObjectionWaitReason : kMajorityWaitReason;
+  const std::set<NodeIndex> awaited_nodes = list_awaited_nodes();
+  if (has_conclusive_quorum || (has_quorum && awaited_nodes.empty())) return confirm_history();
+  set_awaited_nodes(awaited_nodes);
+  const std::string reason = fmt::format(
+      "{} {} data nodes, which could show that its disk is old; if they are lost, run \"mppctl "
+      "start --force\" (missing: {})",
+      kDiskCheckWaitPrefix, has_quorum ? "all" : "most",
+      awaited_nodes.empty() ? "witnesses with their disks" : format_awaited_nodes());
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (nodes_[index].deferred_activation)
       get_node_status(index).set_state(NodeState::kConnecting, reason);
@@ -250,9 +267,7 @@ void NodeSupervisor::release_node(NodeIndex node_index, const std::string& reaso
 
 void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
   // Another node may be left over from the cluster whose backup was restored here.
-  const bool is_listed = list_nodes_with_replicas().contains(node_index) ||
-                         list_quorum_nodes().contains(node_index) ||
-                         std::ranges::count(get_witnesses().nodes, node_index) > 0;
+  const bool is_listed = list_position_nodes().contains(node_index);
   if (is_listed && is_superseded(history_, state)) {
     is_superseded_ = true;
     wake_main_thread_();
@@ -268,7 +283,7 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
   node.has_accepted_disk |= !mismatch;
-  node.has_accepted_on_connection = !mismatch;
+  node.has_objected = mismatch && mismatch->is_coordinator_outdated;
   node.has_accepted_without_restart |= !mismatch && state.was_activated;
   node.has_answered |= !mismatch || mismatch->is_node_outdated;
   // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.
@@ -276,9 +291,7 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
       std::ranges::none_of(nodes_, &Node::has_accepted_disk)) {
     revoke_history_confirmation();
   }
-  if (mismatch && mismatch->is_coordinator_outdated && is_listed) {
-    reject_history(mismatch->reason);
-  }
+  if (node.has_objected && is_listed) reject_history(mismatch->reason);
   if (get_history_state() == HistoryState::kOutdated) {
     for (NodeIndex index = 0; index < get_node_count(); ++index) {
       if (mesh_.is_connected(index)) release_node(index, std::string(get_history_rejection()));
@@ -288,10 +301,7 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   run_deferred_activations();
   if (!mismatch) {
     activate_node(node_index, false);
-    if (!node.deferred_activation) return;
-    get_node_status(node_index)
-        .set_state(NodeState::kConnecting,
-                   objection_deadline_ ? kObjectionWaitReason : kMajorityWaitReason);
+    if (node.deferred_activation) run_deferred_activations();
   } else if (mismatch->is_node_outdated) {
     node.has_empty_disk = state.epoch.epoch_id == 0;
     node.outdated_disk_id = allocate_request_id();

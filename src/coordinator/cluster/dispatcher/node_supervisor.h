@@ -9,6 +9,7 @@
 #include "coordinator/cluster/dispatcher/session_router.h"
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "engine/protocol.h"
+#include "transaction/quorum.h"
 
 namespace mpp {
 
@@ -71,8 +72,8 @@ class NodeSupervisor {
     bool has_accepted_disk = false;
     // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
     bool has_accepted_without_restart = false;
-    // Whether the node has presented its current disk on the connection that is now open.
-    bool has_accepted_on_connection = false;
+    // Whether the node's last answer showed something that the coordinator's disk lacks.
+    bool has_objected = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.
@@ -87,8 +88,9 @@ class NodeSupervisor {
   void schedule_heartbeat();
   void start_handshake(NodeIndex node_index);
   void activate_node(NodeIndex node_index, bool is_disk_outdated);
-  [[nodiscard]] bool has_quorum(const std::set<NodeIndex>& listed_nodes,
-                                bool Node::* has_accepted) const;
+  [[nodiscard]] ActivationReplies count_replies(const std::set<NodeIndex>& listed_nodes,
+                                                bool Node::* has_accepted) const;
+  [[nodiscard]] std::set<NodeIndex> list_awaited_nodes() const;
   void check_confirmation();
   void run_deferred_activations();
   void check_node_state(NodeIndex node_index, const GetNodeStateReply& state);
@@ -101,12 +103,8 @@ class NodeSupervisor {
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
   const std::function<void()> wake_main_thread_;
-  const std::chrono::milliseconds objection_timeout_;
-  // Set while a quorum that has accepted the disk is connected; see check_confirmation().
-  std::optional<std::chrono::steady_clock::time_point> objection_deadline_;
   // The nodes that are up have answered by then.
-  const std::chrono::steady_clock::time_point upgrade_objection_deadline_ =
-      std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  const std::chrono::steady_clock::time_point upgrade_objection_deadline_;
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
   std::vector<Node> nodes_{kMaxNodeCount};

@@ -52,9 +52,9 @@ bool is_commit_acknowledged() {
          !RecoveryInProgress();
 }
 
-bool has_client_given_up() {
-  return MyProcPort != nullptr &&
-         (QueryCancelPending || has_commit_timed_out() || !call_postgres(pq_check_connection));
+bool has_client_given_up(Clock::time_point wait_start_time) {
+  return MyProcPort != nullptr && (QueryCancelPending || has_commit_timed_out(wait_start_time) ||
+                                   !call_postgres(pq_check_connection));
 }
 
 std::string describe_missing_quorum() {
@@ -92,7 +92,7 @@ class PositionRequests {
         return false;
       } else if (Clock::now() - quorum_time >= get_peer_timeout()) {
         if (!std::exchange(has_logged_wait_, true)) write_log(describe_missing_quorum());
-        if (has_client_given_up()) return false;
+        if (has_client_given_up(start_time_)) return false;
         // A request may have failed on a connection that still exists.
         if (replies_.empty()) asked_connections_.clear();
       }

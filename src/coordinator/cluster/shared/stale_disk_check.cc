@@ -1,5 +1,6 @@
 #include "coordinator/cluster/shared/stale_disk_check.h"
 
+#include <fmt/ranges.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -18,6 +19,8 @@ struct HistoryCheck {
   std::atomic<bool> is_half_of_nodes_allowed = false;
   // Null-terminated, and constant once the state is kOutdated.
   std::array<char, 320> rejection{};
+  // By node index.
+  std::array<std::atomic<bool>, kMaxNodeCount> is_awaited{};
 };
 
 HistoryCheck* check;
@@ -66,6 +69,36 @@ void reject_history(std::string_view reason) {
 
 std::string_view get_history_rejection() { return check->rejection.data(); }
 
+void set_awaited_nodes(const std::set<NodeIndex>& nodes) {
+  for (NodeIndex index = 0; index < kMaxNodeCount; ++index)
+    check->is_awaited[index] = nodes.contains(index);
+}
+
+std::string format_awaited_nodes() {
+  constexpr size_t kMaxNameCount = 8;
+  std::vector<std::string> names;
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    if (check->is_awaited[index]) names.push_back(nodes[index].name);
+  }
+  if (const size_t count = names.size(); count > kMaxNameCount) {
+    names.resize(kMaxNameCount);
+    names.push_back(fmt::format("and {} more", count - kMaxNameCount));
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+// A node that an old disk has activated rejects the current one, so running nodes object first.
+void force_history_confirmation() {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+  (void)wait_for_dispatcher([&] {
+    return check->state != HistoryState::kUnconfirmed ||
+           std::chrono::steady_clock::now() >= deadline;
+  });
+  get_control_state().is_minority_accepted = true;
+  confirm_history();
+}
+
 void require_current_history() {
   (void)wait_for_dispatcher([] { return check->state != HistoryState::kUnconfirmed; });
   const HistoryState state = check->state;
@@ -74,15 +107,16 @@ void require_current_history() {
                 "Start the coordinator with its current disk, or promote its standby.");
   }
   if (state == HistoryState::kUnconfirmed) {
+    const std::string names = format_awaited_nodes();
     throw Error(
         sqlstate::kConnectionFailure,
-        fmt::format("most data nodes have not confirmed this coordinator's disk since its start{}",
-                    describe_unavailable_node()),
+        fmt::format("the data nodes{} have not confirmed this coordinator's disk since its start{}",
+                    names.empty() ? "" : " " + names, describe_unavailable_node()),
         get_control_state().published_map.get_version() == 0 || get_witnesses().nodes.empty()
             ? ""
             : "The confirmation also needs two of the nodes in mpp.witnesses.",
-        "Start the nodes that mpp.nodes shows as down. If they are lost, run \"mppctl "
-        "start --force\".");
+        "Start the nodes that mpp.nodes shows as down. If they are lost, and this disk is not an "
+        "old copy, run \"mppctl start --force\".");
   }
 }
 

@@ -3,8 +3,11 @@
 // Whether this coordinator's disk is known to have every acknowledged commit. A server that has
 // started cannot tell that by itself, because its disk may be an old copy. README.md has the rules.
 
+#include <set>
+#include <string>
 #include <string_view>
 
+#include "common/types.h"
 #include "transaction/failover/coordinator_failover.h"
 
 namespace mpp {
@@ -24,6 +27,13 @@ bool is_half_of_nodes_allowed();
 // For the dispatcher's network thread.
 void reject_history(std::string_view reason);
 std::string_view get_history_rejection();
+// Publishes the nodes whose answers the confirmation lacks.
+void set_awaited_nodes(const std::set<NodeIndex>& nodes);
+// Returns the names of the first few of them.
+std::string format_awaited_nodes();
+
+// For sessions. Confirms the disk without the nodes that do not answer within two seconds.
+void force_history_confirmation();
 
 // For sessions. Throws Error unless the disk is confirmed within mpp.peer_timeout.
 void require_current_history();

@@ -41,6 +41,7 @@ constexpr XLogRecPtr kDetachedPosition = UINT64_MAX;
 // The position of the dispatcher's last failed wait.
 XLogRecPtr stalled_position = InvalidXLogRecPtr;
 bool is_commit_replicating = false;
+std::chrono::steady_clock::time_point commit_start_time;
 
 // Joins PostgreSQL's queue unless `position` is replicated. The WAL
 // sender then sets our latch. SyncRepWaitForLSN() has no timeout and does not report a cancel.
@@ -79,7 +80,7 @@ void disconnect_cancelled_client() {
   sigset_t pending_signals;
   sigpending(&pending_signals);
   if (MyProc->syncRepState == SYNC_REP_WAITING &&
-      (has_commit_timed_out() || sigismember(&pending_signals, SIGINT) == 1)) {
+      (has_commit_timed_out(commit_start_time) || sigismember(&pending_signals, SIGINT) == 1)) {
     shutdown(MyProcPort->sock, SHUT_RDWR);
   }
 }
@@ -91,7 +92,11 @@ TimeoutId get_cancel_check_timeout() {
 
 }  // namespace
 
-bool has_commit_timed_out() {
+bool has_commit_timed_out(std::chrono::steady_clock::time_point wait_start_time) {
+  // Exceeds the default delays of all elections, also after a power cut.
+  constexpr int kMaxWaitFactor = 24;
+  if (std::chrono::steady_clock::now() - wait_start_time >= kMaxWaitFactor * get_peer_timeout())
+    return true;
   const auto has_expired = [](TimestampTz start_time, int timeout_ms) {
     return timeout_ms > 0 &&
            TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(), timeout_ms);
@@ -195,6 +200,7 @@ bool is_commit_synchronous() {
 // A standby that is not required yet may be attached before PostgreSQL decides whether to wait.
 void begin_commit_replication() {
   if (!is_standby_configured() || std::exchange(is_commit_replicating, true)) return;
+  commit_start_time = std::chrono::steady_clock::now();
   set_cancel_signal_mask(SIG_BLOCK);
   check_for_interrupts();
   if (MyProcPort == nullptr) return;

@@ -39,9 +39,9 @@ Error make_standby_timeout_error();
 // Returns whether the current transaction, if it committed now, would have a commit record that is
 // flushed, also on a required standby.
 [[nodiscard]] bool is_commit_synchronous();
-// Returns whether statement_timeout or transaction_timeout has expired. PostgreSQL disables both
-// before a commit. Safe in a signal handler.
-[[nodiscard]] bool has_commit_timed_out();
+// Returns whether statement_timeout or transaction_timeout has expired, which PostgreSQL disables
+// before a commit, or the wait has lasted 24 times mpp.peer_timeout. Safe in a signal handler.
+[[nodiscard]] bool has_commit_timed_out(std::chrono::steady_clock::time_point wait_start_time);
 // The last step before a record for which PostgreSQL waits for the standby. Until
 // finish_commit_replication(), a cancel request cannot end that wait. Once the wait has lasted for
 // mpp.peer_timeout, a cancel request or such a timeout closes the client's connection instead.

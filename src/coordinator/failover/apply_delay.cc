@@ -1,0 +1,48 @@
+#include "coordinator/failover/apply_delay.h"
+
+#include <csignal>
+#include <span>
+#include <utility>
+
+#include "postgres/server.h"
+
+extern "C" {
+#include "access/xlogrecovery.h"
+#include "storage/proc.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+// PostgreSQL does not use it. The startup process calls no hook during the delay.
+constexpr int kSuspensionSignal = SIGWINCH;
+
+// The next reload of the configuration restores the value.
+void handle_suspension_signal(int /*signal_number*/) {
+  if (!AmStartupProcess()) return;
+  recovery_min_apply_delay = 0;
+  WakeupRecovery();
+}
+
+}  // namespace
+
+void initialize_apply_delay_suspension() { pqsignal(kSuspensionSignal, handle_suspension_signal); }
+
+void set_apply_delay_suspension(bool is_suspended) {
+  static pid_t suspended_pid = 0;
+  if (!is_suspended && suspended_pid == 0) return;
+  for (const PGPROC& process : std::span(GetPGProcByNumber(MaxBackends), NUM_AUXILIARY_PROCS)) {
+    const pid_t pid = process.pid;
+    if (pid == 0) continue;
+    if (is_suspended && process.wait_event_info == WAIT_EVENT_RECOVERY_APPLY_DELAY) {
+      suspended_pid = pid;
+      kill(pid, kSuspensionSignal);
+    } else if (!is_suspended && pid == suspended_pid) {
+      kill(pid, SIGHUP);
+    }
+  }
+  if (!is_suspended) suspended_pid = 0;
+}
+
+}  // namespace mpp
