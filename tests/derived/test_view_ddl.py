@@ -153,13 +153,13 @@ def test_other_role_reads_the_stored_rows_by_name(session):
     assert reads_stored_rows(session)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=errors.InvalidParameterValue, reason="EXPLAIN lacks the option"
-)
 def test_explain_analyze_creates_a_view(session):
     session.execute("DROP MATERIALIZED VIEW v")
+    session.execute(f"EXPLAIN {CREATE}{DEFINITION}")
     session.execute(f"EXPLAIN ANALYZE {CREATE}{DEFINITION}")
+    session.execute(INSERT)
     check_view(session)
+    assert reads_stored_rows(session)
 
 
 def test_snapshot_before_a_not_null_constraint_sees_the_nulls(session, connect):

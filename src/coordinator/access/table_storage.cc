@@ -248,6 +248,15 @@ void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* bloc
 }  // namespace
 
 void drop_table_storage(Relation relation) {
+  if (!find_storage_id(relation)) {
+    call_postgres([&] {
+      ereport(WARNING, errcode(ERRCODE_DATA_CORRUPTED),
+              errmsg("the file of distributed table \"%s\" has no storage id for this database",
+                     RelationGetRelationName(relation)),
+              errdetail("Its rows stay on the data nodes."));
+    });
+    return;
+  }
   if (RelationUsesLocalBuffers(relation)) {
     // A session drops the orphans of its schema before it can create any temporary table, also one
     // that needs no data node. Autovacuum tries again later.

@@ -96,9 +96,14 @@ class TemporaryStorageLabel {
   std::string provider_;
 };
 
+// Raises no PostgreSQL error for a missing or invalid page, since a caller could not handle that
+// without a rollback. The file stays unchanged.
 std::optional<StorageId> read_page(Relation relation) {
-  return call_postgres([&] {
-    const Buffer buffer = ReadBuffer(relation, 0);
+  return call_postgres([&]() -> std::optional<StorageId> {
+    if (!smgrexists(RelationGetSmgr(relation), MAIN_FORKNUM) ||
+        smgrnblocks(RelationGetSmgr(relation), MAIN_FORKNUM) == 0)
+      return std::nullopt;
+    const Buffer buffer = ReadBufferExtended(relation, MAIN_FORKNUM, 0, RBM_ZERO_ON_ERROR, nullptr);
     LockBuffer(buffer, BUFFER_LOCK_SHARE);
     const std::optional<StorageId> parsed_id = parse_page(BufferGetPage(buffer), MyDatabaseId);
     UnlockReleaseBuffer(buffer);
@@ -193,11 +198,14 @@ void overwrite_storage_file(Relation relation, StorageId storage_id) {
   });
 }
 
+std::optional<StorageId> find_storage_id(Relation relation) {
+  return RelationUsesLocalBuffers(relation)
+             ? TemporaryStorageLabel(relation, relation->rd_locator.relNumber).read_id()
+             : read_page(relation);
+}
+
 StorageId read_storage_id(Relation relation) {
-  const std::optional<StorageId> storage_id =
-      RelationUsesLocalBuffers(relation)
-          ? TemporaryStorageLabel(relation, relation->rd_locator.relNumber).read_id()
-          : read_page(relation);
+  const std::optional<StorageId> storage_id = find_storage_id(relation);
   if (!storage_id) {
     throw_error(sqlstate::kDataCorrupted,
                 "the file of distributed table \"{}\" has no storage id for this database",

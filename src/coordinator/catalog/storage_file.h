@@ -4,6 +4,7 @@
 // PostgreSQL replaces that file at each TRUNCATE or rewrite and restores it at a rollback, so the
 // id always matches the catalog. All functions throw Error or PostgresError.
 
+#include <optional>
 #include <vector>
 
 #include "postgres/server.h"
@@ -24,6 +25,9 @@ void create_storage_file(Relation relation, const RelFileLocator& locator, char 
 void release_storage_file(Relation relation);
 // Not transactional. Precondition: the file was created in the current subtransaction.
 void overwrite_storage_file(Relation relation, StorageId storage_id);
+// Returns nullopt if the file is damaged.
+std::optional<StorageId> find_storage_id(Relation relation);
+// Throws kDataCorrupted instead, as an Error that needs no rollback.
 StorageId read_storage_id(Relation relation);
 
 // A term of TableSchema::design_version. A rollback does not undo its increase.

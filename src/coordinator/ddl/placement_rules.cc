@@ -7,6 +7,7 @@
 #include "coordinator/catalog/checked_indexes.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "postgres/datum_conversion.h"
+#include "postgres/dump_settings.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -87,6 +88,13 @@ bool contains_column(const UniqueKey& key, ColumnNumber column) {
   return std::ranges::count(key.columns, column) != 0;
 }
 
+bool is_in_all_keys(const std::vector<ColumnNumber>& columns, std::span<const UniqueKey> keys) {
+  return !columns.empty() && std::ranges::all_of(keys, [&](const UniqueKey& key) {
+    return std::ranges::all_of(columns,
+                               [&](ColumnNumber column) { return contains_column(key, column); });
+  });
+}
+
 }  // namespace
 
 bool check_index_definition(Relation table, Relation index) {
@@ -116,14 +124,15 @@ void derive_distribution(Relation table, PlacementLabels& labels) {
   }
   const std::vector<UniqueKey> keys = describe_table(table)->schema.unique_keys;
   if (keys.empty()) return;
+  // A restore adds the keys after the labels, whose columns may come from a key that was dropped.
+  if (has_dump_settings() && is_in_all_keys(labels.distribution_columns, keys)) return;
   const Oid primary_key_oid =
       call_postgres([&] { return RelationGetPrimaryKeyIndex(table, false); });
   const auto primary_key = std::ranges::find(keys, primary_key_oid, &UniqueKey::key_id);
   const UniqueKey& first_key = primary_key != keys.end() ? *primary_key : keys.front();
   std::vector<ColumnNumber> shared_columns;
   for (const ColumnNumber column : first_key.columns) {
-    if (std::ranges::count(shared_columns, column) == 0 &&
-        std::ranges::all_of(keys, [&](const auto& key) { return contains_column(key, column); })) {
+    if (std::ranges::count(shared_columns, column) == 0 && is_in_all_keys({column}, keys)) {
       shared_columns.push_back(column);
     }
   }
@@ -163,11 +172,7 @@ void check_placement(Relation table, const PlacementLabels& labels) {
   }
   if (labels.is_replicated) return;
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
-    if (!labels.distribution_columns.empty() &&
-        std::ranges::all_of(labels.distribution_columns,
-                            [&](ColumnNumber column) { return contains_column(key, column); })) {
-      continue;
-    }
+    if (is_in_all_keys(labels.distribution_columns, {&key, 1})) continue;
     throw Error(
         sqlstate::kFeatureNotSupported,
         fmt::format("a unique key of table \"{}\" must contain the distribution key",

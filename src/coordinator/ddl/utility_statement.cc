@@ -67,14 +67,6 @@ Oid find_relation(const RangeVar* name) {
   return call_postgres([&] { return RangeVarGetRelid(name, NoLock, true); });
 }
 
-// Returns the statement if it is CREATE TABLE AS, also below EXPLAIN, or null.
-CreateTableAsStmt* find_create_table_as(Node* statement) {
-  if (IsA(statement, ExplainStmt)) statement = castNode(ExplainStmt, statement)->query;
-  if (IsA(statement, Query)) statement = castNode(Query, statement)->utilityStmt;
-  if (statement == nullptr || !IsA(statement, CreateTableAsStmt)) return nullptr;
-  return castNode(CreateTableAsStmt, statement);
-}
-
 IntoClause* find_into_clause(Node* statement) {
   const CreateTableAsStmt* create = find_create_table_as(statement);
   return create != nullptr ? create->into : nullptr;
@@ -285,6 +277,13 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
 }
 
 }  // namespace
+
+CreateTableAsStmt* find_create_table_as(Node* statement) {
+  if (IsA(statement, ExplainStmt)) statement = castNode(ExplainStmt, statement)->query;
+  if (IsA(statement, Query)) statement = castNode(Query, statement)->utilityStmt;
+  if (statement == nullptr || !IsA(statement, CreateTableAsStmt)) return nullptr;
+  return castNode(CreateTableAsStmt, statement);
+}
 
 Oid find_attached_table(Node* statement) {
   if (!IsA(statement, AlterTableStmt)) return InvalidOid;

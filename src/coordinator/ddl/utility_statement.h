@@ -6,6 +6,7 @@
 
 extern "C" {
 #include "catalog/objectaccess.h"
+#include "nodes/parsenodes.h"
 }
 
 namespace mpp {
@@ -20,6 +21,8 @@ void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, 
 // Called from _PG_init.
 void register_placement_label_provider();
 
+// Returns the statement if it is CREATE TABLE AS, also below EXPLAIN, or null.
+CreateTableAsStmt* find_create_table_as(Node* statement);
 // Returns the new partition of ATTACH PARTITION, or InvalidOid. Throws PostgresError.
 Oid find_attached_table(Node* statement);
 

@@ -28,12 +28,16 @@ FROM pg_class AS class
 JOIN pg_am ON pg_am.oid = class.relam AND pg_am.amname = 'mpp'
 CROSS JOIN LATERAL (
     SELECT bool_or(label = 'replicated') AS is_replicated,
-           array_agg(attname::text ORDER BY substring(label FROM 'distributed_by=(\d+)')::integer)
-               FILTER (WHERE label ~ 'distributed_by=') AS distributed_by,
-           array_agg(attname::text ORDER BY substring(label FROM 'order_by=(\d+)')::integer)
-               FILTER (WHERE label ~ 'order_by=') AS order_by
+           array_agg(attname::text ORDER BY key_position) FILTER (WHERE key_position > 0) AS distributed_by,
+           array_agg(attname::text ORDER BY sort_position) FILTER (WHERE sort_position > 0) AS order_by
     FROM pg_seclabel
-    LEFT JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid
+    LEFT JOIN pg_attribute ON attrelid = objoid AND objsubid IN (attnum, 0),
+    -- The label of a column has its positions, and that of an incremental view has column numbers.
+    CAST(string_to_array(substring(label FROM 'distributed_by=([\d,]+)'), ',') AS integer[]) AS key_numbers,
+    CAST(string_to_array(substring(label FROM 'order_by=([\d,]+)'), ',') AS integer[]) AS sort_numbers,
+    LATERAL (SELECT CASE objsubid WHEN 0 THEN array_position(key_numbers, attnum::integer) ELSE key_numbers[1] END,
+                    CASE objsubid WHEN 0 THEN array_position(sort_numbers, attnum::integer) ELSE sort_numbers[1] END)
+        AS positions (key_position, sort_position)
     WHERE classoid = 'pg_class'::regclass AND objoid = class.oid AND provider = 'mpp'
 ) AS labels
 WHERE class.relkind IN ('r', 'm');

@@ -41,6 +41,14 @@ DerivedTable store_empty_table(DerivedTable table, const StorageDefinition& stor
   return lock_existing_table(table.object_oid);
 }
 
+// The object may have lost its state row, and REINDEX TABLE CONCURRENTLY moves the dependencies of
+// the old index to the new one.
+DerivedTable store_first_table(DerivedTable table, const StorageDefinition& storage) {
+  drop_latest_snapshot(make_base_key(table.object_oid));
+  drop_storage_tables(table.object_oid);
+  return store_empty_table(std::move(table), storage);
+}
+
 }  // namespace
 
 void check_derived_source(Oid table_oid) {
@@ -69,17 +77,16 @@ DerivedTable create_derived_view(Oid view_oid, std::span<const Oid> source_oids,
                                  const StorageDefinition& storage) {
   DerivedTable view{.object_oid = view_oid, .kind = DerivedKind::kView};
   for (const Oid source_oid : source_oids) {
-    check_derived_source(source_oid);
     if (std::ranges::count(view.sources, source_oid, &DerivedSource::table_oid) == 0)
       view.sources.push_back({source_oid});
   }
-  return store_empty_table(std::move(view), storage);
+  return store_first_table(std::move(view), storage);
 }
 
 DerivedTable create_derived_copy(Oid index_oid) {
   const CopyDefinition definition = define_copy(index_oid);
   const Oid source_oid = OpenRelation(index_oid)->rd_index->indrelid;
-  return store_empty_table(
+  return store_first_table(
       {.object_oid = index_oid, .sources = {{source_oid}}, .copy = definition.columns},
       definition.storage);
 }
@@ -150,9 +157,8 @@ void record_derived_error(Oid object_oid, std::string_view message) {
 }
 
 void release_derived_table(Oid object_oid) {
-  if (!is_derived_table(object_oid)) return;
   drop_latest_snapshot(make_base_key(object_oid));
-  delete_state_row(object_oid);
+  if (has_state_row(object_oid)) delete_state_row(object_oid);
 }
 
 }  // namespace mpp

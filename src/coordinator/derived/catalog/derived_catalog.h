@@ -17,7 +17,7 @@ void check_derived_source(Oid table_oid);
 void check_copy_source(Oid table_oid);
 
 // Both create an empty storage table and a state row that is not valid. The object must be visible
-// in the catalog. Dropping it drops them and the base. The first calls check_derived_source().
+// in the catalog. Dropping it drops them and the base. Neither checks the sources.
 DerivedTable create_derived_view(Oid view_oid, std::span<const Oid> source_oids,
                                  const StorageDefinition& storage);
 DerivedTable create_derived_copy(Oid index_oid);
@@ -45,7 +45,7 @@ void invalidate_derived_table(Oid object_oid, std::string_view reason);
 // Only sets last_error.
 void record_derived_error(Oid object_oid, std::string_view message);
 
-// Removes the state row and the base, if any, of a relation that PostgreSQL is about to drop.
+// Removes the state row and the base, if any, of a derived table that PostgreSQL is about to drop.
 void release_derived_table(Oid object_oid);
 
 }  // namespace mpp

@@ -90,7 +90,7 @@ DerivedTableCandidates list_usable_derived_tables(std::span<const Oid> source_oi
 }
 
 bool is_derived_table(Oid object_oid) {
-  return get_derived_dependencies()->sources_by_object.contains(object_oid);
+  return has_state_row(object_oid) || find_view_label(object_oid) != nullptr;
 }
 
 std::optional<DerivedTable> find_derived_table(Oid object_oid, Snapshot reader) {
@@ -152,6 +152,7 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
     return UnusableReason{is_populated ? "not built" : "not populated", is_populated};
   }
   if (!table.has_trusted_rows) return UnusableReason{"built before the upgrade from 0.3.0", true};
+  if (has_damaged_file(table.storage_oid)) return UnusableReason{"its file is damaged", true};
   const OpenRelation storage(table.storage_oid, NoLock);
   if (!is_storage_visible(describe_table(storage.get())->schema.storage_id, reader))
     return UnusableReason{"rewritten after the snapshot"};

@@ -31,7 +31,8 @@ struct DerivedTableCandidates {
 DerivedTableCandidates list_usable_derived_tables(std::span<const Oid> source_oids,
                                                   Snapshot reader);
 
-// Returns whether the relation is a derived table in the latest catalog. Cached.
+// Returns whether the relation is a derived table in the latest catalog. That includes an
+// incremental view without a state row, which has no rows of its own either.
 bool is_derived_table(Oid object_oid);
 
 // Returns the state that `reader` sees, usable or not, and pins its base. Takes no lock on it.

@@ -23,7 +23,8 @@ const char* find_unsupported_property(Relation member) {
   if (entry.relpersistence == RELPERSISTENCE_UNLOGGED) return "is unlogged";
   if (entry.relkind == RELKIND_PARTITIONED_TABLE) return nullptr;
   if (entry.relkind == RELKIND_MATVIEW) return "is a materialized view";
-  return is_distributed_table(member) ? nullptr : "is not a distributed table";
+  if (!is_distributed_table(member)) return "is not a distributed table";
+  return has_damaged_file(member->rd_id) ? "has a damaged file" : nullptr;
 }
 
 SourceMember describe_member(Relation source, Relation member) {
@@ -56,6 +57,20 @@ bool try_lock_sources(const DerivedTable& table) {
     }
     return true;
   });
+}
+
+// Unlike the file's page, the descriptor is cached.
+bool has_damaged_file(Oid table_oid) {
+  const OpenRelation table(table_oid, NoLock);
+  try {
+    describe_table(table.get());
+    return false;
+  } catch (const PostgresError&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate != sqlstate::kDataCorrupted) throw;
+    return true;
+  }
 }
 
 SourceInspection inspect_source(Oid table_oid) {

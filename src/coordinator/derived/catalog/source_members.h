@@ -18,6 +18,9 @@ struct SourceInspection {
 // Returns false instead of waiting for the lock of a source or a partition.
 bool try_lock_sources(const DerivedTable& table);
 
+// Returns whether the storage id of a distributed table cannot be read.
+bool has_damaged_file(Oid table_oid);
+
 SourceInspection inspect_source(Oid table_oid);
 
 // Returns why the changes of `current` since `base` do not lead from the rows that `recorded` has

@@ -2,6 +2,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/catalog/extension.h"
+#include "coordinator/catalog/placement_labels.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "postgres/postgres_objects.h"
@@ -11,9 +12,11 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "catalog/indexing.h"
+#include "commands/seclabel.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/inval.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 #include "varatt.h"
 }
@@ -57,7 +60,12 @@ void scan_rows(Relation catalog, Oid object_oid, Snapshot reader,
     ScanKeyInit(&key, kObjectColumn, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object_oid));
     SysScanDesc scan = systable_beginscan(catalog, RelationGetPrimaryKeyIndex(catalog, false), true,
                                           reader, object_oid == InvalidOid ? 0 : 1, &key);
-    while (HeapTuple tuple = systable_getnext(scan)) visit(tuple);
+    while (HeapTuple tuple = systable_getnext(scan)) {
+      // After the loss of a page, an old index entry can point to the new row of another object.
+      bool is_null = false;
+      const Datum row_oid = heap_getattr(tuple, kObjectColumn, catalog->rd_att, &is_null);
+      if (object_oid == InvalidOid || DatumGetObjectId(row_oid) == object_oid) visit(tuple);
+    }
     systable_endscan(scan);
   });
 }
@@ -92,6 +100,7 @@ std::shared_ptr<const DerivedDependencies> get_derived_dependencies() {
   cached_catalog_oid = find_state_table();
   auto dependencies = std::make_shared<DerivedDependencies>();
   for (const StoredState& state : read_states(InvalidOid, nullptr)) {
+    if (dependencies->sources_by_object.contains(state.object_oid)) continue;
     for (const DerivedSource& source : state.sources) {
       dependencies->sources_by_object[state.object_oid].push_back(source.table_oid);
       dependencies->objects_by_source[source.table_oid].push_back(state.object_oid);
@@ -100,6 +109,20 @@ std::shared_ptr<const DerivedDependencies> get_derived_dependencies() {
   if (!dependencies->sources_by_object.empty()) note_derived_tables_exist();
   if (invalidation_count == initial_invalidation_count) cached_dependencies = dependencies;
   return dependencies;
+}
+
+bool has_state_row(Oid object_oid) {
+  return get_derived_dependencies()->sources_by_object.contains(object_oid);
+}
+
+const char* find_view_label(Oid relation_oid) {
+  return call_postgres([&]() -> const char* {
+    if (get_rel_relkind(relation_oid) != RELKIND_MATVIEW) return nullptr;
+    const ObjectAddress address{RelationRelationId, relation_oid, 0};
+    const char* label = GetSecurityLabel(&address, kLabelProvider);
+    return label != nullptr && std::string_view(label).starts_with(kIncrementalLabel) ? label
+                                                                                      : nullptr;
+  });
 }
 
 std::optional<DerivedTable> read_state_row(Oid object_oid, Snapshot reader) {

@@ -29,6 +29,14 @@ struct DerivedDependencies {
 // Cached until a derived table is created or dropped.
 std::shared_ptr<const DerivedDependencies> get_derived_dependencies();
 
+bool has_state_row(Oid object_oid);
+
+// An incremental view is also known by its security label, which starts with this word. It has only
+// that after damage to the state table, or if a restore has found its query unsupported.
+inline constexpr std::string_view kIncrementalLabel = "incremental";
+// Returns null for any other relation.
+const char* find_view_label(Oid relation_oid);
+
 // A null `reader` selects the latest row. The result lacks `base`. Returns nullopt also if the
 // object has been dropped since `reader`.
 std::optional<DerivedTable> read_state_row(Oid object_oid, Snapshot reader);

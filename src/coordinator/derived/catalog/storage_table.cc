@@ -1,6 +1,7 @@
 #include "coordinator/derived/catalog/storage_table.h"
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/derived/catalog/state_rows.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -97,6 +98,7 @@ bool is_storage_table(Oid relation_oid) {
 
 Oid create_storage_table(Oid object_oid, const StorageDefinition& definition) {
   const std::string name = fmt::format("storage_{}", object_oid);
+  const bool is_version_7_active = can_build_trusted_rows();
   const Oid storage_oid = call_postgres([&] {
     TupleDesc descriptor = make_tuple_descriptor(definition.columns);
     const Oid table_oid = heap_create_with_catalog(
@@ -107,7 +109,10 @@ Oid create_storage_table(Oid object_oid, const StorageDefinition& definition) {
         /*is_internal=*/true, InvalidOid, nullptr);
     const ObjectAddress storage{RelationRelationId, table_oid, 0};
     const ObjectAddress object{RelationRelationId, object_oid, 0};
-    recordDependencyOn(&storage, &object, DEPENDENCY_INTERNAL);
+    // Both kinds make the table a part of the object. pg_dump ignores only the first, and cannot
+    // order a table after an index. Release 0.3.0 knows only the second.
+    recordDependencyOn(&storage, &object,
+                       is_version_7_active ? DEPENDENCY_EXTENSION : DEPENDENCY_INTERNAL);
     // An extension script has made the table a member, which would prevent its replacement.
     CommandCounterIncrement();
     deleteDependencyRecordsForClass(RelationRelationId, table_oid, ExtensionRelationId,
@@ -141,8 +146,8 @@ StorageDefinition describe_storage_table(Oid storage_oid) {
 void drop_storage_tables(Oid object_oid) {
   call_postgres([&] {
     foreach_oid(storage_oid, list_storage_tables(object_oid)) {
-      deleteDependencyRecordsForClass(RelationRelationId, storage_oid, RelationRelationId,
-                                      DEPENDENCY_INTERNAL);
+      for (const char kind : {DEPENDENCY_EXTENSION, DEPENDENCY_INTERNAL})
+        deleteDependencyRecordsForClass(RelationRelationId, storage_oid, RelationRelationId, kind);
       CommandCounterIncrement();
       const ObjectAddress storage{RelationRelationId, storage_oid, 0};
       performDeletion(&storage, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);

@@ -29,7 +29,8 @@ struct StorageDefinition {
 // C-style code.
 bool is_storage_table(Oid relation_oid);
 
-// Creates a table with an internal dependency on the relation `object_oid`, and returns its oid.
+// Creates a table that is dropped with the relation `object_oid`, and only with it, and returns its
+// oid.
 Oid create_storage_table(Oid object_oid, const StorageDefinition& definition);
 StorageDefinition describe_storage_table(Oid storage_oid);
 StorageTableColumn describe_storage_column(Relation table, ColumnNumber column);

@@ -8,6 +8,7 @@
 #include "coordinator/derived/catalog/copy_definition.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/copy_ddl/concurrent_statements.h"
 #include "coordinator/derived/copy_ddl/order_option.h"
 #include "coordinator/derived/maintenance/maintenance.h"
@@ -85,8 +86,6 @@ void drop_index(Oid index_oid) {
 }
 
 void register_copy(Oid index_oid) {
-  // REINDEX TABLE CONCURRENTLY has moved the dependencies of the old index to this one.
-  drop_storage_tables(index_oid);
   const Oid storage_oid = create_derived_copy(index_oid).storage_oid;
   check_placement(OpenRelation(storage_oid).get(), describe_storage_table(storage_oid).placement);
 }
@@ -241,8 +240,7 @@ void note_derived_relation_access(ObjectAccessType access, Oid relation_oid) {
           method_oid == call_postgres([] { return get_am_oid(kCopyAccessMethodName, true); }))
         new_index_oids.push_back(relation_oid);
     } else if (access == OAT_DROP &&
-               (is_copy_index(relation_oid) ||
-                call_postgres([&] { return get_rel_relkind(relation_oid); }) == RELKIND_MATVIEW)) {
+               (is_copy_index(relation_oid) || find_view_label(relation_oid) != nullptr)) {
       release_derived_table(relation_oid);
     }
   });

@@ -1,10 +1,13 @@
 #include "coordinator/derived/view_ddl/view_creation.h"
 
 #include "coordinator/ddl/placement_rules.h"
+#include "coordinator/ddl/utility_statement.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
+#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/view_ddl/view_label.h"
 #include "coordinator/derived/view_definition/view_analysis.h"
+#include "postgres/dump_settings.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -74,11 +77,15 @@ std::vector<StorageTableColumn> list_storage_columns(const AnalyzedView& view) {
   return columns;
 }
 
+bool is_unsupported(const DerivedSource& source) {
+  return inspect_source(source.table_oid).unsupported_reason.has_value();
+}
+
 // Removes mpp.incremental from the statement. Returns the view's name if the option is true.
 // C-style code.
 const RangeVar* prepare_creation(UtilityCall& call, bool& needs_build) {
-  if (!IsA(call.plan->utilityStmt, CreateTableAsStmt)) return nullptr;
-  const auto* statement = castNode(CreateTableAsStmt, call.plan->utilityStmt);
+  const CreateTableAsStmt* statement = find_create_table_as(call.plan->utilityStmt);
+  if (statement == nullptr) return nullptr;
   foreach_node(DefElem, option, statement->into->options) {
     if (statement->objtype != OBJECT_MATVIEW || option->defnamespace == nullptr ||
         strcmp(option->defnamespace, kLabelProvider) != 0 ||
@@ -86,7 +93,7 @@ const RangeVar* prepare_creation(UtilityCall& call, bool& needs_build) {
       continue;
     }
     call.plan = copy_node(call.plan);
-    IntoClause* into = castNode(CreateTableAsStmt, call.plan->utilityStmt)->into;
+    IntoClause* into = find_create_table_as(call.plan->utilityStmt)->into;
     into->options = list_delete_nth_cell(into->options, foreach_current_index(option));
     if (!defGetBoolean(option)) return nullptr;
     needs_build = !std::exchange(into->skipData, true);
@@ -103,6 +110,8 @@ void register_incremental_view(Oid view_oid, const PlacementOptions& options) {
   std::vector<Oid> source_oids;
   for (const ViewSource& source : view.definition.sources)
     source_oids.push_back(source.relation_id);
+  // DDL on a source can make an existing view unusable, and its dump must restore that state.
+  if (!has_dump_settings()) std::ranges::for_each(source_oids, check_derived_source);
   const StorageDefinition storage{
       list_storage_columns(view),
       choose_placement(OpenRelation(view_oid).get(), *query, view.definition, options)};
@@ -112,11 +121,13 @@ void register_incremental_view(Oid view_oid, const PlacementOptions& options) {
 }
 
 void refresh_incremental_view(Oid view_oid, bool is_populated) {
-  lock_derived_table(view_oid);
+  const std::optional<DerivedTable> table = lock_derived_table(view_oid);
   if (RelationIsPopulated(OpenRelation(view_oid).get()) != is_populated) {
     const OpenRelation view(view_oid, AccessExclusiveLock);
     call_postgres([&] { SetMatViewPopulatedState(view.get(), is_populated); });
   }
+  if (!table || (has_dump_settings() && std::ranges::any_of(table->sources, is_unsupported)))
+    return;
   if (is_populated) return build_derived_table(view_oid);
   reset_derived_table(view_oid);
 }
@@ -126,7 +137,7 @@ void run_view_creation(UtilityCall call, UtilityStage next_stage) {
   const RangeVar* name = prepare_creation(call, needs_build);
   if (name == nullptr) return next_stage(call);
   call_cpp([&] {
-    auto* statement = castNode(CreateTableAsStmt, call.plan->utilityStmt);
+    CreateTableAsStmt* statement = find_create_table_as(call.plan->utilityStmt);
     PlacementOptions options;
     extract_placement_options(statement->into->options, /*is_reset=*/false, options);
     const Oid view_oid = call_postgres([&] {

@@ -7,10 +7,9 @@
 // The numbers are those of the view's columns. Functions throw Error or PostgresError.
 
 #include "coordinator/ddl/placement_options.h"
+#include "coordinator/derived/catalog/state_rows.h"
 
 namespace mpp {
-
-inline constexpr std::string_view kIncrementalLabel = "incremental";
 
 void write_view_label(Relation view, const PlacementOptions& options);
 PlacementOptions parse_view_label(Relation view, std::string_view label);

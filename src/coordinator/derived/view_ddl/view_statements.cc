@@ -4,6 +4,8 @@
 #include "coordinator/derived/view_ddl/view_creation.h"
 #include "coordinator/derived/view_ddl/view_label.h"
 #include "coordinator/derived/view_definition/view_analysis.h"
+#include "coordinator/query/binder/bound_query.h"
+#include "postgres/dump_settings.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -13,7 +15,8 @@ extern "C" {
 #include "utils/lsyscache.h"
 }
 
-// This file is C-style code: no frame holds an object with a destructor.
+// Unless a function is marked, this file is C-style code: no frame holds an object with a
+// destructor.
 namespace mpp {
 namespace {
 
@@ -41,6 +44,21 @@ void check_alteration(const AlterTableStmt& statement) {
   }
 }
 
+// C++ code. An earlier release may have accepted a query that this one refuses. The view then has
+// only its label, and reads its sources.
+void register_existing_view(Relation view, const char* label) {
+  const PlacementOptions options = parse_view_label(view, label);
+  try {
+    register_incremental_view(view->rd_id, options);
+  } catch (const UnsupportedQuery& error) {
+    write_view_label(view, options);
+    call_postgres([&] {
+      ereport(WARNING, errmsg("\"%s\" stores no rows, because %s", RelationGetRelationName(view),
+                              error.what()));
+    });
+  }
+}
+
 void refresh_view(const RefreshMatViewStmt& statement) {
   PreventCommandIfReadOnly("REFRESH MATERIALIZED VIEW");
   if (statement.concurrent && statement.skipData) {
@@ -49,7 +67,14 @@ void refresh_view(const RefreshMatViewStmt& statement) {
   }
   const Oid view_oid = RangeVarGetRelidExtended(statement.relation, NoLock, 0,
                                                 RangeVarCallbackMaintainsTable, nullptr);
-  call_cpp([&] { refresh_incremental_view(view_oid, !statement.skipData); });
+  call_cpp([&] {
+    if (!has_state_row(view_oid)) {
+      const OpenRelation view(view_oid, ShareUpdateExclusiveLock);
+      const char* label = find_view_label(view_oid);
+      if (label != nullptr && !has_state_row(view_oid)) register_existing_view(view.get(), label);
+    }
+    refresh_incremental_view(view_oid, !statement.skipData);
+  });
 }
 
 // Returns false if PostgreSQL must run the statement.
@@ -78,8 +103,12 @@ bool apply_view_label(const SecLabelStmt& statement) {
                   "materialized view \"{}\" cannot become incremental while it is populated",
                   name->relname);
     }
+    // The stored query checks the view's owner, whose grants a restore has yet to run. Each read
+    // checks them again.
     const Query* query = get_view_query(view_oid);
+    foreach_node(RTEPermissionInfo, source, query->rteperminfos) source->checkAsUser = InvalidOid;
     call_postgres([&] { ExecCheckPermissions(query->rtable, query->rteperminfos, true); });
+    if (has_dump_settings()) return register_existing_view(view.get(), statement.label);
     register_incremental_view(view_oid, parse_view_label(view.get(), statement.label));
   });
   return true;

@@ -28,6 +28,8 @@ BackgroundWorker describe_worker(const char* name, const char* function_name) {
 void connect_worker(Oid database_oid, const char* query_priority) {
   pqsignal(SIGTERM, die);
   pqsignal(SIGHUP, SignalHandlerForConfigReload);
+  // A new worker ignores SIGHUP until here, so it may have missed a reload since its fork.
+  ConfigReloadPending = true;
   BackgroundWorkerUnblockSignals();
   BackgroundWorkerInitializeConnectionByOid(database_oid, InvalidOid, BGWORKER_BYPASS_ALLOWCONN);
   // The owner of the database can change the defaults.
