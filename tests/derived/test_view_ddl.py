@@ -145,12 +145,20 @@ def test_select_on_the_view_suffices(session):
     session.execute(f"RESET ROLE; DROP OWNED BY {role}; DROP ROLE {role}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no match below a security barrier")
 def test_other_role_reads_the_stored_rows_by_name(session):
     (schema,) = session.execute("SELECT current_schema").fetchone()
     session.execute(f"GRANT USAGE ON SCHEMA {schema} TO PUBLIC; GRANT SELECT ON v TO PUBLIC")
+    session.execute("""
+        CREATE MATERIALIZED VIEW other WITH (mpp.incremental) AS
+            SELECT store, count(*) FROM sales GROUP BY 1""")
+    session.execute(INSERT)
+    expected_rows = fetch_text(session, "TABLE v")
     session.execute("SET ROLE pg_monitor")
     assert reads_stored_rows(session)
+    assert fetch_text(session, "TABLE v") == expected_rows
+    # The view omits store 4.
+    assert len(fetch_text(session, "SELECT * FROM v WHERE 4 / (store - 4) < 0")) == 3
+    assert ("  Derived Tables: v",) in session.execute("EXPLAIN SELECT store, n FROM v").fetchall()
 
 
 def test_explain_analyze_creates_a_view(session):

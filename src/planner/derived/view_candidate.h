@@ -21,6 +21,8 @@ struct ScannedRelation {
   bool is_partition = false;
   // For a partition: the named table's number of each column that has another one there.
   std::map<ColumnNumber, ColumnNumber> parent_column_numbers;
+  // If set, no other view may replace the scan.
+  std::optional<DerivedTableId> required_view_id;
 };
 
 struct ViewPattern;

@@ -273,7 +273,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
   if (entry->security_barrier) {
     bound_.has_security_barrier_view = true;
     for (BoundTable& table : std::span(bound_.tables).subspan(first_table_index))
-      table.is_in_security_barrier_view = true;
+      table.barrier_view_oid = table.barrier_view_oid.value_or(entry->relid);
     add_barrier(select.node);
   }
   return std::move(select.node);

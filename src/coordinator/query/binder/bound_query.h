@@ -82,7 +82,8 @@ struct BoundTable {
   bool has_hidden_rows = false;
   // Set by bind_query() for each scan of a partitioned table.
   std::shared_ptr<const PartitionChoice> partition_choice;
-  bool is_in_security_barrier_view = false;
+  // The innermost view around the scan that is a security barrier, if any.
+  std::optional<Oid> barrier_view_oid;
   // The scans of the partitions of one table reference have the same id, and this is their number.
   uint32_t reference_id = 0;
   uint32_t reference_scan_count = 1;

@@ -102,9 +102,10 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
   const bool has_hidden_values = !can_read_sources(view);
   for (uint32_t index = input.tables.size(); index < infos.size(); ++index) {
     BoundTable& table = bound.tables[index];
-    table.has_hidden_rows |= has_hidden_values;
-    if (has_hidden_values && table.relation_oid == view.storage_oid)
-      infos[index].column_statistics.clear();
+    // No role has a privilege on the storage table itself.
+    const bool is_storage = table.relation_oid == view.storage_oid;
+    table.has_hidden_rows = has_hidden_values || (table.has_hidden_rows && !is_storage);
+    if (has_hidden_values && is_storage) infos[index].column_statistics.clear();
     if (table.versions.from_snapshot) {
       const uint64_t row_count = contains(dimension_oids, table.named_oid) ? 0 : pending_count;
       infos[index].row_count = std::max(static_cast<double>(row_count), kMinPendingRowCount);
@@ -118,11 +119,14 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
 }  // namespace
 
 ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot) {
-  if (table.has_hidden_rows || table.is_in_security_barrier_view) return {};
+  const OpenRelation parent(table.named_oid, NoLock);
+  // The stored rows of an incremental view may replace its own definition behind its barrier. No
+  // other view's expressions may see those rows, and no view may replace a policy.
+  if (table.barrier_view_oid ? parent->rd_rel->relrowsecurity : table.has_hidden_rows) return {};
   if (!do_reference_constraints_hold(table, snapshot)) return {};
   ScannedRelation relation{.relation_id = table.named_oid,
-                           .is_partition = table.relation_oid != table.named_oid};
-  const OpenRelation parent(table.named_oid, NoLock);
+                           .is_partition = table.relation_oid != table.named_oid,
+                           .required_view_id = table.barrier_view_oid};
   TupleDesc columns = parent->rd_att;
   // An inheritance child need not have its parent's constraints.
   const bool may_have_children =

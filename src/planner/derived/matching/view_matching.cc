@@ -66,8 +66,17 @@ class ViewMatcher {
     std::ranges::copy(best->view_ids, std::back_inserter(view_ids));
   }
 
+  [[nodiscard]] bool may_replace_inputs(const QueryBlock& block, const ViewCandidate& view) const {
+    return std::ranges::all_of(block.inputs, [&](const BlockInput& input) {
+      return input.relation_id == 0 ||
+             candidates_.relations[input.get_table_index()].required_view_id.value_or(view.id) ==
+                 view.id;
+    });
+  }
+
   std::optional<Alternative> plan_alternative(const PlanNode& node, const QueryBlock& block,
                                               const ViewCandidate& view) {
+    if (!may_replace_inputs(block, view)) return std::nullopt;
     if (++effort_ > max_effort_) {
       report_.record_rejection(view.id, "the query has too many ways to read views");
       return std::nullopt;
