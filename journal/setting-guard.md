@@ -46,6 +46,8 @@ or if the plan has a trigger or a volatile function. Otherwise a row costs about
 
 With `ORDER BY` on an indexed column, PostgreSQL may scan the index and evaluate the filter for each row. pg_mpp returns the
 result of PostgreSQL's other plan, which sorts. In a comparison of 113 statements, these 4 were the only different results.
+PostgreSQL itself returns either result, depending on its statistics, so neither is wrong.
+`test_filter_below_order_by_has_the_result_of_the_sorting_plan` compares with that plan.
 - A query seemed to contain no placeholder. One below a PostgreSQL source raised XX000, in 4% of 31,000 random statements that
   read a view from a write, a cursor or a volatile function. The guard now examines the placeholder's query.
 - An immutable function seemed to read no setting. The output functions of floats and `bytea` do, and so can a default

@@ -224,9 +224,6 @@ def test_random_filter_of_a_joined_table_runs_once_per_table_row(source, from_cl
     assert_groups_are_complete(source, from_clause)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a subquery's join precedes the filter"
-)
 def test_random_filter_of_a_subquery_with_a_join_runs_once_per_table_row(source):
     assert_groups_are_complete(
         source,

@@ -8,9 +8,12 @@
 #include "coordinator/load/partitions.h"
 #include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/evaluation_error.h"
 #include "execution/pipeline/columns.h"
 #include "planner/expression_constructors.h"
+#include "planner/plan_tree.h"
 #include "postgres/datum_conversion.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "catalog/pg_proc.h"
@@ -66,6 +69,30 @@ Node* get_partition_constraint(Relation relation) {
   return conjuncts != NIL ? as_node(make_ands_explicit(conjuncts)) : nullptr;
 }
 
+// Binds `predicate` as the filter of a scan. The binder evaluates stable expressions, such as
+// now(), once for all nodes.
+PlanNode bind_filtered_scan(Relation relation, Node* predicate) {
+  List* filters = call_postgres([&] { return lappend(NIL, predicate); });
+  PlanState state{.type = T_ResultState, .state = call_postgres(CreateExecutorState)};
+  const absl::Cleanup free_executor = [&] { MemoryContextDelete(state.state->es_query_cxt); };
+  state.ps_ExprContext = call_postgres([&] { return MakePerTupleExprContext(state.state); });
+  return bind_table_scan(RelationGetRelid(relation), NIL, filters, {&state}).plan.root;
+}
+
+// PostgreSQL raises the error of a stable expression only if a row reaches it.
+bool has_failing_stable_part(Relation relation, Node* predicate) {
+  PlanNode node;
+  try {
+    run_in_subtransaction([&] { node = bind_filtered_scan(relation, predicate); });
+  } catch (const PostgresError& error) {
+    if (!is_evaluation_error(error)) throw;
+    return true;
+  }
+  // The binder leaves such an expression in a branch for the session.
+  const auto* filter = std::get_if<FilterOperator>(&node.operation);
+  return filter != nullptr && std::ranges::any_of(filter->filters, is_coordinator_only);
+}
+
 bool can_check_on_nodes(Relation relation, List* violations) {
   // A query must not start while a load is running.
   const FunctionProperties properties = analyze_expression(violations);
@@ -74,7 +101,10 @@ bool can_check_on_nodes(Relation relation, List* violations) {
     return false;
   }
   foreach_ptr(Node, violation, violations) {
-    if (!can_filter_on_nodes(RelationGetRelid(relation), violation)) return false;
+    if (!can_filter_on_nodes(RelationGetRelid(relation), violation) ||
+        (properties.is_mutable() && has_failing_stable_part(relation, violation))) {
+      return false;
+    }
   }
   return true;
 }
@@ -88,12 +118,7 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
 // Binds it as the filter of a scan, whose columns are then replaced.
 Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
                           const std::vector<ColumnSource>& sources) {
-  List* filters = call_postgres([&] { return lappend(NIL, predicate); });
-  // The binder evaluates stable expressions, such as now(), once for all nodes.
-  PlanState state{.type = T_ResultState, .state = call_postgres(CreateExecutorState)};
-  const absl::Cleanup free_executor = [&] { MemoryContextDelete(state.state->es_query_cxt); };
-  state.ps_ExprContext = call_postgres([&] { return MakePerTupleExprContext(state.state); });
-  PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {&state}).plan.root;
+  PlanNode node = bind_filtered_scan(relation, predicate);
   const auto* filter = std::get_if<FilterOperator>(&node.operation);
   Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
                                           {make_constant(int64_t{1}, {TypeId::kBool})});

@@ -7,6 +7,7 @@
 
 #include "coordinator/query/analysis/builtin_functions.h"
 #include "coordinator/query/analysis/domain_checks.h"
+#include "coordinator/query/analysis/random_seed.h"
 #include "coordinator/query/analysis/zone_names.h"
 
 extern "C" {
@@ -19,7 +20,6 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
-#include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
@@ -85,11 +85,9 @@ const char* get_setting_name(const FuncExpr& call) {
   return IsA(name, Const) && !name->constisnull ? TextDatumGetCString(name->constvalue) : "";
 }
 
-bool has_called_setseed = false;
-
-// The values that follow a seed are repeatable only within the session's process. C-style code.
-bool is_random_seed_set() {
-  return has_called_setseed || find_option("seed", false, false, ERROR)->source != PGC_S_DEFAULT;
+// `function_oid` returns a random value. No seed affects a uuid.
+bool is_seeded_generator(Oid function_oid) {
+  return is_random_seed_set() && function_oid != F_GEN_RANDOM_UUID && function_oid != F_UUIDV4;
 }
 
 // Returns whether `call` is pg_input_is_valid() with the constant name of a type that is the same,
@@ -229,7 +227,9 @@ void FunctionProperties::add_properties(const FunctionProperties& other) {
   assigned_settings.add_settings(other.assigned_settings);
 }
 
-void note_random_seed(Oid function_oid) { has_called_setseed |= function_oid == F_SETSEED; }
+void note_random_seed(Oid function_oid) {
+  if (function_oid == F_SETSEED) record_random_seed();
+}
 
 FunctionProperties analyze_function(Oid function_oid) {
   using enum BuiltinFunction::Kind;
@@ -251,8 +251,11 @@ FunctionProperties analyze_function(Oid function_oid) {
     return properties;
   }
   properties.volatility = Volatility::kVolatile;
-  properties.is_shippable &= entry.kind == kRandomValue && !call_postgres(is_random_seed_set);
-  if (entry.kind != kRandomValue) properties.ordered_function_oid = function_oid;
+  if (entry.kind == kRandomValue && !is_seeded_generator(function_oid)) return properties;
+  properties.is_shippable = false;
+  properties.ordered_function_oid = function_oid;
+  // A seeded generator is a sequence of values.
+  if (entry.kind == kRandomValue) properties.effect = Effect::kSequence;
   if (entry.kind == kRandomValue || entry.kind == kClockValue) return properties;
   properties.effect = entry.kind == kSequenceValue ? Effect::kSequence : Effect::kAny;
   properties.reads_volatile_data = entry.kind != kServerState;

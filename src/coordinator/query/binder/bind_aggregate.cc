@@ -283,7 +283,13 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     Node* expression = as_node(list_nth(expressions, foreach_current_index(clause)));
     (query.groupingSets == NIL ? require_grouping_key : require_native_equality)(
         *clause, exprType(expression), exprCollation(expression));
-    Expression value = bind_expression(folder_.fold_row_expression(expression), scope);
+    expression = folder_.fold_row_expression(expression);
+    // Whether an expression over such a key is NULL in the other sets depends on PostgreSQL's plan.
+    if (query.groupingSets != NIL && is_analyzing() &&
+        !call_postgres([&] { return contain_vars_of_level(expression, 0); })) {
+      throw UnsupportedQuery("a key of a grouping set that reads no column");
+    }
+    Expression value = bind_expression(expression, scope);
     ColumnId key = define(value, key_projection);
     if (contains(grouping.keys, key)) {
       key = plan_.add_column(value.type);

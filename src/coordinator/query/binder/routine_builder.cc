@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/function_body.h"
 #include "coordinator/query/binder/function_shippability.h"
@@ -268,6 +269,8 @@ class RoutineBuilder {
     require_portable(accepts_any_type || is_portable_type(exprType(node)));
     require_portable(!call_postgres(
         [&] { return check_functions_in_node(node, is_execution_denied, nullptr); }));
+    // The optimizer trusts the routine's label, and may evaluate it on each node for the same row.
+    require_portable(!analyze_node(node).is_volatile());
     switch (nodeTag(node)) {
       case T_Param: {
         const size_t index = as<Param>(node)->paramid - 1;

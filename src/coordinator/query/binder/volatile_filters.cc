@@ -1,38 +1,68 @@
 #include "coordinator/query/binder/volatile_filters.h"
 
 #include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/binder/binder.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
-#include "optimizer/prep.h"
+#include "parser/parsetree.h"
 }
 
 namespace mpp {
 namespace {
 
-// Returns whether `conjunct` reads a nonempty strict subset of the relations of `join_tree`.
-bool reads_relation_subset(Query* query, Node* join_tree, Node* conjunct) {
-  return call_postgres([&] {
-    const Relids joined_indexes = get_relids_in_jointree(join_tree, false, false);
-    if (bms_membership(joined_indexes) != BMS_MULTIPLE) return false;
-    const Relids read_indexes =
-        pull_varnos(nullptr, flatten_join_alias_vars(nullptr, query, copy_node(conjunct)));
-    return bms_overlap(joined_indexes, read_indexes) &&
-           !bms_is_subset(joined_indexes, read_indexes);
-  });
+bool may_move_below_item(const Query& query, Node* item, bool reads_columns);
+
+bool may_move_into_subquery(Query* query, bool reads_columns) {
+  if (query->commandType != CMD_SELECT || query->hasAggs || query->groupClause != NIL ||
+      query->groupingSets != NIL || query->distinctClause != NIL || query->hasWindowFuncs ||
+      query->limitCount != nullptr || query->limitOffset != nullptr) {
+    return false;
+  }
+  Node* input = query->setOperations != nullptr ? query->setOperations : as_node(query->jointree);
+  return may_move_below_item(*query, input, reads_columns);
 }
 
-bool has_volatile_subset_conjunct(Query* query, Node* join_tree, Node* predicate) {
+// `item` is a part of the join tree or of the set operations of `query`. A filter that reads no
+// column stays above a join.
+bool may_move_below_item(const Query& query, Node* item, bool reads_columns) {
+  call_postgres([] { check_stack_depth(); });
+  switch (nodeTag(item)) {
+    case T_FromExpr: {
+      const List* items = as<FromExpr>(item)->fromlist;
+      if (list_length(items) != 1) return items != NIL && reads_columns;
+      return may_move_below_item(query, as_node(linitial(items)), reads_columns);
+    }
+    case T_SetOperationStmt: {
+      const auto* operation = as<SetOperationStmt>(item);
+      return operation->op != SETOP_UNION || !operation->all ||
+             may_move_below_item(query, operation->larg, reads_columns) ||
+             may_move_below_item(query, operation->rarg, reads_columns);
+    }
+    case T_RangeTblRef: {
+      const RangeTblEntry* entry = rt_fetch(as<RangeTblRef>(item)->rtindex, query.rtable);
+      if (entry->rtekind == RTE_SUBQUERY)
+        return may_move_into_subquery(entry->subquery, reads_columns);
+      // PostgreSQL may inline the query of a CTE or of a function.
+      return entry->rtekind == RTE_CTE || entry->rtekind == RTE_FUNCTION;
+    }
+    default:
+      return reads_columns;
+  }
+}
+
+// A conjunct with an outer column leaves a LATERAL subquery that PostgreSQL merges.
+bool has_movable_conjunct(const Query& query, Node* item, Node* predicate) {
   if (predicate == nullptr) return false;
-  if (IsA(predicate, BoolExpr) && as<BoolExpr>(predicate)->boolop == AND_EXPR) {
+  if (is_andclause(predicate)) {
     foreach_ptr(Node, conjunct, as<BoolExpr>(predicate)->args) {
-      if (has_volatile_subset_conjunct(query, join_tree, conjunct)) return true;
+      if (has_movable_conjunct(query, item, conjunct)) return true;
     }
     return false;
   }
   return analyze_expression(predicate).is_volatile() &&
-         reads_relation_subset(query, join_tree, predicate);
+         (has_outer_column(predicate) ||
+          may_move_below_item(query, item,
+                              call_postgres([&] { return contain_vars_of_level(predicate, 0); })));
 }
 
 }  // namespace
@@ -42,7 +72,7 @@ bool has_volatile_input_filter(Query* query, Node* join_tree) {
   call_postgres([] { check_stack_depth(); });
   if (IsA(join_tree, JoinExpr)) {
     const auto* join = as<JoinExpr>(join_tree);
-    return has_volatile_subset_conjunct(query, join_tree, join->quals) ||
+    return has_movable_conjunct(*query, join_tree, join->quals) ||
            has_volatile_input_filter(query, join->larg) ||
            has_volatile_input_filter(query, join->rarg);
   }
@@ -50,7 +80,9 @@ bool has_volatile_input_filter(Query* query, Node* join_tree) {
   foreach_ptr(Node, item, from->fromlist) {
     if (has_volatile_input_filter(query, item)) return true;
   }
-  return has_volatile_subset_conjunct(query, join_tree, from->quals);
+  return has_movable_conjunct(*query, join_tree, from->quals);
 }
+
+bool may_absorb_volatile_filter(Query* subquery) { return may_move_into_subquery(subquery, true); }
 
 }  // namespace mpp

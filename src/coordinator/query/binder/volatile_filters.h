@@ -1,12 +1,19 @@
 #pragma once
 
+// PostgreSQL evaluates a filter at the lowest plan node that has its columns, after it has
+// simplified the filter and merged subqueries. One result of a volatile filter can thus apply to
+// several joined rows. Only PostgreSQL's planner places such a filter.
+
 #include "coordinator/query/binder/bound_query.h"
 
 namespace mpp {
 
 // Returns whether a WHERE or ON clause in `join_tree`, a part of `query`, has a volatile conjunct
-// that reads some but not all of the relations that the clause joins. PostgreSQL may evaluate such
-// a conjunct below the join, so that one result applies to several joined rows.
+// that PostgreSQL may evaluate below a join or a set operation, also one of a subquery.
 bool has_volatile_input_filter(Query* query, Node* join_tree);
+
+// Returns whether PostgreSQL may evaluate a volatile filter of the query that reads `subquery`
+// below a join or a set operation of `subquery`.
+bool may_absorb_volatile_filter(Query* subquery);
 
 }  // namespace mpp

@@ -13,6 +13,7 @@ extern "C" {
 #include "access/htup_details.h"
 #include "executor/executor.h"
 #include "optimizer/optimizer.h"
+#include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
 #include "utils/lsyscache.h"
 }
@@ -255,7 +256,7 @@ class ColumnExpansion {
     const auto* target = list_nth_node(TargetEntry, level.query->targetList, number - 1);
     Node* expression = as_node(target->expr);
     if (level.query->setOperations != nullptr) {
-      return is_conditional ? nullptr : expand_union(level, as<Var>(expression));
+      return expand_union(level, as<Var>(expression), is_conditional);
     }
     // A copy of a subquery would change the node numbers.
     if (target->ressortgroupref != 0 || has_sublink(expression) ||
@@ -310,8 +311,9 @@ class ColumnExpansion {
     return is_conditional && !is_computed_anyway ? nullptr : make_operand(level, as_node(column));
   }
 
-  // Returns a CASE that tests which branch the row is from.
-  Node* expand_union(const QueryLevel& level, Var* column) {
+  // Returns a CASE that tests which branch the row is from. The engine computes the column for the
+  // other branches, unless `is_conditional`.
+  Node* expand_union(const QueryLevel& level, Var* column, bool is_conditional) {
     List* cases = NIL;
     const bool is_unsupported = has_descendant(level.query->setOperations, [&](Node* node, Index) {
       if (IsA(node, SetOperationStmt)) {
@@ -321,13 +323,18 @@ class ColumnExpansion {
       }
       const QueryLevel* branch = find_level(level, as<RangeTblRef>(node)->rtindex);
       if (branch == nullptr || branch->query->setOperations != nullptr) return true;
-      Node* value = expand_stable_column(*branch, column->varattno);
-      if (value == nullptr || exprType(value) != column->vartype) return false;
+      Node* value = is_conditional ? expand_column(*branch, column->varattno, true)
+                                   : expand_stable_column(*branch, column->varattno);
+      if (value == nullptr) return is_conditional;
+      value = call_postgres(
+          [&] { return coerce_to_common_type(nullptr, value, column->vartype, "UNION"); });
       if (!append_branch(cases, *branch, value)) return true;
       operands_.back().branch_target = list_nth(branch->query->targetList, column->varattno - 1);
       return false;
     });
-    Node* computed_value = make_operand(level, as_node(column), column->varattno);
+    Node* computed_value = is_conditional
+                               ? call_postgres([&] { return make_null_like(as_node(column)); })
+                               : make_operand(level, as_node(column), column->varattno);
     if (is_unsupported || cases == NIL || computed_value == nullptr) return nullptr;
     return call_postgres([&] { return make_case(cases, computed_value); });
   }

@@ -4,6 +4,7 @@
 
 #include "common/interrupts.h"
 #include "coordinator/cluster/shared/query_history.h"
+#include "coordinator/query/analysis/random_seed.h"
 #include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/planning/query_splitter.h"
@@ -135,6 +136,7 @@ void avoid_workers_after_write(QueryDesc* query) {
 
 void initialize_queries() {
   define_query_settings();
+  initialize_seed_tracking();
   initialize_session_memory();
   initialize_broadcast_history();
   initialize_query_history();

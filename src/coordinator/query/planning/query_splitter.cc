@@ -174,14 +174,45 @@ bool ignores_duplicates(Query* upper) {
          });
 }
 
+// Throws PostgresError.
+bool has_movable_volatile_filter(Query* query) {
+  return (query->jointree != nullptr &&
+          has_volatile_input_filter(query, as_node(query->jointree))) ||
+         analyze_expression(query->mergeJoinCondition).is_volatile();
+}
+
+// Adds the subqueries and CTEs of `query` to `result.filtered_subqueries` where necessary.
+void mark_filtered_subqueries(Query* query, SplitResult& result) {
+  const auto mark_subquery = [&](Query* subquery) {
+    if (subquery != nullptr && call_cpp([&] { return may_absorb_volatile_filter(subquery); }))
+      result.filtered_subqueries = lappend(result.filtered_subqueries, subquery);
+  };
+  const bool is_filtered = list_member_ptr(result.filtered_subqueries, query) ||
+                           call_cpp([&] { return has_movable_volatile_filter(query); });
+  foreach_node(RangeTblEntry, entry, query->rtable) {
+    if (is_filtered) mark_subquery(entry->subquery);
+  }
+  // Any subquery can read a CTE.
+  const auto has_filter = [](Node* node, Index) {
+    return IsA(node, Query) && has_movable_volatile_filter(as<Query>(node));
+  };
+  foreach_node(CommonTableExpr, cte, query->cteList) {
+    const bool may_be_inlined =
+        cte->ctematerialized == CTEMaterializeNever ||
+        (cte->ctematerialized == CTEMaterializeDefault && cte->cterefcount == 1);
+    if (may_be_inlined &&
+        (is_filtered || call_cpp([&] { return has_descendant(query, has_filter); }))) {
+      mark_subquery(as<Query>(cte->ctequery));
+    }
+  }
+}
+
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   if (is_degenerate_grouping(*query) || (query->hasRecursive && can_stop_early(*query))) {
     return false;
   }
   // The upper part would evaluate such a filter for each joined row.
-  if (call_cpp([&] { return has_volatile_input_filter(query, as_node(query->jointree)); })) {
-    return false;
-  }
+  if (call_cpp([&] { return has_movable_volatile_filter(query); })) return false;
   // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
   if (point == SplitPoint::kLimit && query->limitOffset != nullptr &&
       call_cpp([&] { return find_side_effect(as_node(query->targetList)); }) != nullptr) {
@@ -315,7 +346,8 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
   Query* query = entry->subquery;
   if (entry->rtekind != RTE_SUBQUERY || query == result.insert_source || is_plain_scan(*query) ||
       query->rowMarks != NIL || parent->setOperations != nullptr ||
-      !reads_distributed_table(query) || call_cpp([&] { return has_outer_reference(query); })) {
+      list_member_ptr(result.filtered_subqueries, query) || !reads_distributed_table(query) ||
+      call_cpp([&] { return has_outer_reference(query); })) {
     return;
   }
   if (!is_aggregated(*query) && !query->hasWindowFuncs && query->setOperations == nullptr &&
@@ -339,6 +371,7 @@ bool split_subqueries(Node* node, void* context) {
   if (!reads_distributed_table(query)) return false;
   const bool is_self_contained = (!is_plain_scan(*query) || query == result.insert_source) &&
                                  query->commandType == CMD_SELECT &&
+                                 !list_member_ptr(result.filtered_subqueries, query) &&
                                  !call_cpp([&] { return has_outer_reference(query); });
   DistributedSubplan* subplan = is_self_contained && !reads_changed_setting(query, result)
                                     ? try_distribute(copy_shallow(query), &result.fallback_reason)
@@ -366,6 +399,7 @@ void split_query(Query* query, bool is_self_contained, SplitResult& result) {
     if (!is_split) try_split(query, SplitPoint::kJoin, result);
   }
   inline_ctes(query);
+  mark_filtered_subqueries(query, result);
   for (int index = 1; index <= list_length(query->rtable); ++index) {
     prepare_from_subquery(query, index, result);
   }
