@@ -122,6 +122,17 @@ def test_assignment_before_the_first_query_cannot_write(session, body):
     assert session.execute("SELECT nextval('ids')").fetchone() == (1,)
 
 
+def test_rule_that_reads_past_permissions_is_refused(session):
+    session.execute(f"""
+        CREATE TABLE requests (id int); GRANT INSERT ON requests TO analyst;
+        CREATE RULE answer AS ON INSERT TO requests DO INSTEAD {PERMITTED}""")
+    session.execute("SELECT mpp.create_snapshot('later')")
+    session.execute("DELETE FROM permissions")
+    session.execute("SET ROLE analyst; SET mpp.read_as_of = 'later'")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        session.execute("INSERT INTO requests VALUES (1)")
+
+
 def test_last_owner_restores_a_dropped_table(session):
     restore = "SELECT mpp.clone_table('salaries', 'restored', 'base')"
     for statement in (

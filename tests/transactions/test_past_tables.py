@@ -135,14 +135,40 @@ def test_past_read_has_a_partition_that_is_attached_during_its_planning(session,
     assert fetch_value(session, query) == 30
 
 
-@pytest.mark.parametrize("domain", ["NOT NULL DEFAULT 'EUR'", "DEFAULT 'EUR' CHECK (VALUE <> '')"])
-def test_later_column_of_a_domain_is_not_null(session, domain):
+@pytest.mark.parametrize(
+    ("domain", "later_statement"),
+    [
+        ("NOT NULL DEFAULT 'EUR'", ""),
+        ("DEFAULT 'EUR' CHECK (VALUE <> '')", ""),
+        ("DEFAULT 'EUR' NOT NULL", "ALTER DOMAIN currency DROP DEFAULT"),
+    ],
+)
+def test_later_column_of_a_domain_is_not_null(session, domain, later_statement):
     session.execute(f"CREATE DOMAIN currency AS text {domain}")
     session.execute(CREATE_NEXT)
-    session.execute("ALTER TABLE staged ADD code currency")
+    session.execute(f"ALTER TABLE staged ADD code currency; {later_statement}")
     session.execute("SET mpp.read_as_of = 'next'")
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match='"code" was added'):
         session.execute("SELECT code FROM staged")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ADD code text DEFAULT random(); ALTER TABLE ledger ALTER code DROP DEFAULT",
+        "ADD code int GENERATED ALWAYS AS (debit) STORED;"
+        "ALTER TABLE ledger ALTER code DROP EXPRESSION",
+    ],
+)
+def test_later_column_without_its_default_is_not_null(session, statement):
+    session.execute("TRUNCATE ledger; ALTER TABLE ledger ADD note text")
+    session.execute(READ_BASE)
+    assert session.execute("SELECT note FROM ledger").fetchall() == [(None,), (None,)]
+    session.execute("RESET mpp.read_as_of")
+    session.execute(f"ALTER TABLE ledger {statement}")
+    session.execute(READ_BASE)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match='"code" was added'):
+        session.execute("SELECT code FROM ledger")
 
 
 @pytest.mark.parametrize(

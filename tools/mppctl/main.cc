@@ -3,6 +3,7 @@
 
 #include "common/types.h"
 #include "mppctl/commands.h"
+#include "mppctl/retained_files.h"
 
 namespace mppctl {
 namespace {
@@ -181,6 +182,7 @@ int main(int argument_count, char** arguments) {
     return application.exit(error);
   } catch (const std::exception& error) {
     fmt::print(stderr, "mppctl: error: {}\n", error.what());
+    fmt::print(stderr, "{}", mppctl::describe_retaining_snapshots(error.what(), options));
     return 1;
   }
   return 0;

@@ -117,29 +117,6 @@ void update_extension(Connection& connection, Clock::time_point deadline,
   }
 }
 
-// Calls `visit` with a session in each database that has the extension. Throws for a database that
-// allows no connections, unless `may_skip` is set.
-void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool may_skip,
-                     const std::function<void(Connection&)>& visit) {
-  for (const auto& row :
-       connect_to_node(config, node)
-           .execute_statement("SELECT datname, datallowconn FROM pg_database WHERE datname <> "
-                              "'template0' AND datconnlimit <> -2")) {
-    if (may_skip && row[1] == "f") {
-      fmt::print(stderr,
-                 "Database \"{}\" allows no connections; once it does, run ALTER EXTENSION pg_mpp "
-                 "UPDATE in it.\n",
-                 row[0]);
-      continue;
-    }
-    Connection connection(node, config.password, row[0].c_str());
-    if (!connection
-             .execute_statement("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'")
-             .empty())
-      visit(connection);
-  }
-}
-
 fs::path get_outdated_directory(const Server& server) {
   return fs::weakly_canonical(server.get_data_directory()).string() + ".outdated";
 }
@@ -286,6 +263,27 @@ bool runs_other_release(const Server& server) {
 }
 
 }  // namespace
+
+void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool may_skip,
+                     const std::function<void(Connection&)>& visit) {
+  for (const auto& row :
+       connect_to_node(config, node)
+           .execute_statement("SELECT datname, datallowconn FROM pg_database WHERE datname <> "
+                              "'template0' AND datconnlimit <> -2")) {
+    if (may_skip && row[1] == "f") {
+      fmt::print(stderr,
+                 "Database \"{}\" allows no connections; once it does, run ALTER EXTENSION pg_mpp "
+                 "UPDATE in it.\n",
+                 row[0]);
+      continue;
+    }
+    Connection connection(node, config.password, row[0].c_str());
+    if (!connection
+             .execute_statement("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'")
+             .empty())
+      visit(connection);
+  }
+}
 
 void check_running_releases(const ClusterConfig& stored, const fs::path& directory,
                             const Options& options) {

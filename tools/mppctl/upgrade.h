@@ -7,8 +7,14 @@
 #include <vector>
 
 #include "mppctl/commands.h"
+#include "mppctl/connection.h"
 
 namespace mppctl {
+
+// Calls `visit` with a session in each database that has the extension. Throws for a database that
+// allows no connections, unless `may_skip` is set.
+void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool may_skip,
+                     const std::function<void(Connection&)>& visit);
 
 // Throws if a server of this machine runs that another release has started, unless the two releases
 // share a cluster version and `options.node_names` selects only other servers.

@@ -25,6 +25,7 @@ extern "C" {
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
+#include "utils/syscache.h"
 #include "varatt.h"
 }
 
@@ -114,20 +115,25 @@ void insert_record(Oid catalog_oid, RetiredStorage record) {
 
 Gxid assign_gxid() { return U64FromFullTransactionId(call_postgres(GetTopFullTransactionId)); }
 
-// Returns whether a column of this type, without a default of its own, is NULL in the rows that
-// precede it. Every constraint is newer than the empty snapshot.
-bool has_null_default(Oid type_oid) {
-  if (call_postgres([&] { return get_typdefault(type_oid); }) != nullptr) return false;
-  return call_postgres([&] { return get_typtype(type_oid); }) != TYPTYPE_DOMAIN ||
-         find_domain_constrained_since(type_oid, RetainedSnapshot()) == nullptr;
+// Returns whether the column was added without a default, and so is NULL in the rows that precede
+// it. DROP DEFAULT would have updated its catalog row.
+bool has_never_had_default(const FormData_pg_attribute& attribute) {
+  const bool may_have_had_default =
+      attribute.atthasdef || attribute.attnotnull || call_postgres([&] {
+        HeapTuple row = SearchSysCacheCopyAttNum(attribute.attrelid, attribute.attnum);
+        return (row->t_data->t_infomask & HEAP_UPDATED) != 0 ||
+               get_typdefault(attribute.atttypid) != nullptr;
+      });
+  if (may_have_had_default) return false;
+  // Every constraint is newer than the empty snapshot.
+  return call_postgres([&] { return get_typtype(attribute.atttypid); }) != TYPTYPE_DOMAIN ||
+         find_domain_constrained_since(attribute.atttypid, RetainedSnapshot()) == nullptr;
 }
 
 // A rewrite discards the value that a new column has in the older rows, and a volatile default,
 // identity or generation expression never had a single one.
 std::optional<std::string> describe_unknown_value(const FormData_pg_attribute& attribute) {
-  if (attribute.atthasmissing ||
-      (!attribute.atthasdef && !attribute.attnotnull && has_null_default(attribute.atttypid)))
-    return std::nullopt;
+  if (attribute.atthasmissing || has_never_had_default(attribute)) return std::nullopt;
   return fmt::format(R"(Column "{}" was added after the snapshot, and has no value for its rows.)",
                      NameStr(attribute.attname));
 }
@@ -177,13 +183,8 @@ void record_table_drop(Oid relation_oid) {
       [&](const RetiredStorage&, HeapTuple) { has_records = true; }, SnapshotSelf);
   if (!has_records) return;
   const Gxid gxid = assign_gxid();
-  insert_record(catalog_oid, {relation_oid,
-                              gxid << kStorageCounterBits,
-                              gxid,
-                              {.schema_name = call_postgres(
-                                   [&] { return get_namespace_name(table->rd_rel->relnamespace); }),
-                               .table_name = RelationGetRelationName(table),
-                               .owner_oid = table->rd_rel->relowner}});
+  insert_record(catalog_oid, {relation_oid, gxid << kStorageCounterBits, gxid,
+                              describe_table_identity(*table->rd_rel)});
 }
 
 std::optional<RetiredStorage> find_retired_storage(Oid table_oid, const DistributedSnapshot& past) {

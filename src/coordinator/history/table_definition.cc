@@ -151,16 +151,20 @@ void list_triggers_policies_and_rules(Oid table_oid, Snapshot snapshot, TableDef
 
 }  // namespace
 
+TableDefinition describe_table_identity(const FormData_pg_class& table) {
+  // The transaction may have moved the table, and dropped its previous schema.
+  const char* schema_name = call_postgres([&] { return get_namespace_name(table.relnamespace); });
+  return {.schema_name = schema_name != nullptr ? schema_name : "",
+          .table_name = NameStr(table.relname),
+          .owner_oid = table.relowner};
+}
+
 std::optional<TableDefinition> read_table_definition(Oid table_oid, Snapshot snapshot) {
   const FormData_pg_class* table = find_relation_row(table_oid, snapshot);
   if (table == nullptr || !table->relispopulated) return std::nullopt;
-  // The transaction may have moved the table, and dropped its previous schema.
-  const char* schema_name = call_postgres([&] { return get_namespace_name(table->relnamespace); });
-  TableDefinition definition{.schema_name = schema_name != nullptr ? schema_name : "",
-                             .table_name = NameStr(table->relname),
-                             .owner_oid = table->relowner,
-                             .columns = std::vector<ColumnDefinition>(table->relnatts),
-                             .placement = read_placement_labels(table_oid, table->relnatts)};
+  TableDefinition definition = describe_table_identity(*table);
+  definition.columns.resize(table->relnatts);
+  definition.placement = read_placement_labels(table_oid, table->relnatts);
   read_columns(table_oid, snapshot, definition);
   read_constraints(table_oid, snapshot, definition);
   list_triggers_policies_and_rules(table_oid, snapshot, definition);

@@ -69,6 +69,9 @@ struct TableDefinition {
   std::vector<std::string> omitted_objects;
 };
 
+// Sets only the names and the owner.
+TableDefinition describe_table_identity(const FormData_pg_class& table);
+
 // Reads the catalog in `snapshot`, except for the placement, which is the current one. Returns
 // nullopt for a table that `snapshot` lacks, and for an unpopulated materialized view.
 std::optional<TableDefinition> read_table_definition(Oid table_oid, Snapshot snapshot);

@@ -116,7 +116,8 @@ void check_children_are_unchanged(Snapshot snapshot, absl::FunctionRef<bool(Oid)
       parent_oids.insert(link.inhparent);
   });
   for (const Oid parent_oid : parent_oids) {
-    if (is_read(parent_oid) && is_recorded_parent(parent_oid, snapshot))
+    if (is_read(parent_oid) &&
+        (is_recorded_parent(parent_oid, snapshot) || is_recorded_parent(parent_oid, nullptr)))
       throw_concurrent_partition_change();
   }
 }
