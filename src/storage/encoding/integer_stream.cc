@@ -91,7 +91,9 @@ inline LinearBlock IntegerStream::get_block(uint32_t block_index) const {
 
 inline IntegerRange IntegerStream::get_block_bounds(const LinearBlock& block) const {
   const auto first = static_cast<int64_t>(block.intercept);
-  const auto last = static_cast<int64_t>(block.get_line_value(63));
+  // The product can exceed 64 bits for a short last block, which has no row at the index 63.
+  const Int128 rise = Int128{static_cast<int64_t>(block.slope)} * 63 >> 6;
+  const auto last = static_cast<int64_t>(block.intercept + static_cast<uint64_t>(rise));
   const uint64_t max_code = std::max(first, last) + block.residuals.get_code_mask();
   const uint64_t min_code = std::max<int64_t>(0, std::min(first, last));
   return {mapping_.get_value(std::min(min_code, max_code)), mapping_.get_value(max_code)};
