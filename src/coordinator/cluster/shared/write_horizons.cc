@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/server.h"
+#include "storage/storage_id.h"
 
 extern "C" {
 #include "access/transam.h"
@@ -36,6 +37,8 @@ void record_storage_write(StorageId storage_id, Gxid gxid) {
 }
 
 bool may_be_written_since(StorageId storage_id, const DistributedSnapshot& base) {
+  // The creator of a storage can fill it without a write request, as a clone does.
+  if (!base.is_finished(get_creator_gxid(storage_id))) return true;
   set_initial_horizon_once();
   return std::max<Gxid>(horizons->initial_horizon, horizons->entries[storage_id % kHorizonCount]) >
          base.get_xmin();

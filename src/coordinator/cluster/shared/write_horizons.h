@@ -10,7 +10,7 @@
 
 namespace mpp {
 
-// Must precede each request that writes rows of the storage.
+// Must precede each request that writes rows of the storage, except in the storage's creator.
 void record_storage_write(StorageId storage_id, Gxid gxid);
 
 // If this returns false, every snapshot that the caller already has and that is at or after `base`
