@@ -14,7 +14,7 @@ struct SegmentReference {
   SegmentMetadata metadata;
   // Empty if the receiver must fetch them with ReadSegmentBytes.
   std::string bytes;
-  // Set if `bytes` is empty. Segments with equal keys have the same rows at the same positions.
+  // Set if `bytes` is empty. It names the segment in ReadSegmentBytes; see SegmentExporter.
   std::string content_key;
 };
 

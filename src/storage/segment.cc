@@ -269,6 +269,12 @@ bool has_checksum_in_file_name(std::string_view file_name) {
   return !find_checksum_tag(file_name).empty();
 }
 
+bool may_have_equal_checksums(std::string_view first_name, std::string_view second_name) {
+  const std::string_view first_tag = find_checksum_tag(first_name);
+  const std::string_view second_tag = find_checksum_tag(second_name);
+  return first_tag.empty() || second_tag.empty() || first_tag == second_tag;
+}
+
 void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage,
                          uint64_t expected_byte_count) {
   verify_segment(std::make_shared<SegmentSource>(

@@ -45,6 +45,8 @@ std::string add_checksum_to_file_name(std::string_view file_name, std::string_vi
 // The same with the checksum in `source_name`, if that has one.
 std::string copy_checksum_to_file_name(std::string_view file_name, std::string_view source_name);
 bool has_checksum_in_file_name(std::string_view file_name);
+// Returns false if both file names have a checksum, and the two differ.
+bool may_have_equal_checksums(std::string_view first_name, std::string_view second_name);
 
 // These two verify every byte of a segment, and throw Error(kDataCorrupted) or Error(kIoError). The
 // first reads the disk rather than the page cache, and holds one column in memory at a time.

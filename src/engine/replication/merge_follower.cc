@@ -116,8 +116,9 @@ void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader,
     for (const auto& stored : local_segments) {
       if (is_adopted(stored->metadata)) local_keys.insert(get_content_key(*stored));
     }
-    std::erase_if(reply.segments,
-                  [&](const auto& each) { return local_keys.contains(each.second.content_key); });
+    std::erase_if(reply.segments, [&](const auto& each) {
+      return local_keys.contains(get_reference_key(each.second));
+    });
   }
   std::map<StorageId, std::vector<SegmentReference>> tables;
   for (auto& [storage_id, reference] : reply.segments)

@@ -22,6 +22,15 @@ bool has_all_replicas(const ShardMap& map, ShardId shard_id) {
          });
 }
 
+// Segments of two tables never stand for each other, even if their content keys are equal.
+std::string make_segment_key(StorageId storage_id, std::string_view content_key) {
+  return fmt::format("{}:{}", storage_id, content_key);
+}
+
+std::string make_segment_key(StorageId storage_id, const SegmentReference& reference) {
+  return make_segment_key(storage_id, get_reference_key(reference));
+}
+
 }  // namespace
 
 std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
@@ -33,15 +42,20 @@ std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
 CopyRound::CopyRound(ReplicationEnvironment& environment, StagingArea& staging,
                      const Requester& requester, const CopyReplica& request)
     : environment_(environment), staging_(staging), requester_(requester), request_(request) {
-  std::vector<std::shared_ptr<const StoredSegment>> segments;
+  std::vector<std::pair<StorageId, std::shared_ptr<const StoredSegment>>> segments;
   NodeStore::Lock lock = environment_.store.acquire_lock();
-  if (const auto old = find_old_replica())
-    segments = environment_.store.list_segments(old->replica);
+  if (const auto old = find_old_replica()) {
+    for (const auto& [table_id, table] : environment_.store.get_tables(old->replica)) {
+      for (const auto& [segment_id, segment] : table.get_segments())
+        segments.emplace_back(table_id.storage_id, segment.stored);
+    }
+  }
   lock.unlock();
   const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
-  for (const auto& stored : segments) {
+  for (const auto& [storage_id, stored] : segments) {
     const bool is_damaged = damaged_names.contains(stored->metadata.file_name);
-    (is_damaged ? damaged_old_segments_ : old_segments_)[get_content_key(*stored)] = stored;
+    const std::string key = make_segment_key(storage_id, get_content_key(*stored));
+    (is_damaged ? damaged_old_segments_ : old_segments_)[key] = stored;
   }
 }
 
@@ -68,13 +82,17 @@ void CopyRound::erase_dropped_tables(const ReplicaManifest& manifest) {
 }
 
 bool CopyRound::is_reusable(const StoredSegment& stored, const SegmentReference& reference) const {
-  if (!have_same_row_range(stored.metadata, reference.metadata)) return false;
+  if (!have_same_row_range(stored.metadata, reference.metadata) ||
+      !may_have_equal_checksums(stored.metadata.file_name, reference.metadata.file_name))
+    return false;
   return !request_.verifies_local_files || is_file_intact(environment_.files, stored);
 }
 
-std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentReference& reference) {
+std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentReference& reference,
+                                                               StorageId storage_id) {
   environment_.replies.check_is_current(requester_);
-  if (const auto entry = old_segments_.find(reference.content_key); entry != old_segments_.end()) {
+  if (const auto entry = old_segments_.find(make_segment_key(storage_id, reference));
+      entry != old_segments_.end()) {
     if (auto old = entry->second.lock(); old && is_reusable(*old, reference)) return old;
   }
   if (reference.bytes.empty() && !reference.metadata.file_name.empty()) {
@@ -93,20 +111,20 @@ std::shared_ptr<const StoredSegment> CopyRound::obtain_segment(const SegmentRefe
 }
 
 void CopyRound::stage_intact_segments(const ReplicaManifest& manifest) {
-  std::set<std::string_view> content_keys;
-  std::vector<const SegmentReference*> references;
+  std::vector<std::pair<StorageId, const SegmentReference*>> references;
   for (const TableManifest& table : manifest.tables) {
     for (const SegmentManifest& each : table.segments) {
-      if (each.segment.bytes.empty() && content_keys.insert(each.segment.content_key).second)
-        references.push_back(&each.segment);
+      if (each.segment.bytes.empty())
+        references.emplace_back(table.record.table_id.storage_id, &each.segment);
     }
   }
   environment_.transfer_runner.run_loop(references.size(), [&](size_t index) {
-    const SegmentReference& reference = *references[index];
+    const StorageId storage_id = references[index].first;
+    const SegmentReference& reference = *references[index].second;
     staging_.get_or_make_entry(
-        request_.replica, reference.content_key, [&]() -> StagingArea::Entry {
+        request_.replica, make_segment_key(storage_id, reference), [&]() -> StagingArea::Entry {
           try {
-            const SegmentPart part{obtain_segment(reference),
+            const SegmentPart part{obtain_segment(reference, storage_id),
                                    make_position_range(reference.metadata.row_count)};
             return part.stored ? std::make_shared<SegmentParts>(1, part) : nullptr;
           } catch (const DamagedSourceError&) {
@@ -119,8 +137,9 @@ void CopyRound::stage_intact_segments(const ReplicaManifest& manifest) {
 // The node's own file is preferred, because it may only be unreadable for a while.
 std::shared_ptr<const StoredSegment> CopyRound::keep_damaged_file(
     const SegmentReference& reference, StorageId storage_id, const ReadSegmentBytesReply& reply) {
-  auto stored = damaged_old_segments_[reference.content_key].lock();
-  if (!stored) stored = old_segments_[reference.content_key].lock();
+  const std::string key = make_segment_key(storage_id, reference);
+  auto stored = damaged_old_segments_[key].lock();
+  if (!stored) stored = old_segments_[key].lock();
   if (!stored || !have_same_row_range(stored->metadata, reference.metadata))
     stored = environment_.builder.import_damaged_file(reference.metadata, reply.bytes.value_or(""),
                                                       reply.row_ids);
@@ -137,7 +156,7 @@ StagingArea::Entry CopyRound::obtain_or_rebuild_segment(const SegmentReference& 
   const PositionSet all_positions = make_position_range(reference.metadata.row_count);
   auto parts = std::make_shared<SegmentParts>();
   try {
-    parts->push_back({obtain_segment(reference), all_positions});
+    parts->push_back({obtain_segment(reference, storage_id), all_positions});
     return parts->front().stored ? parts : nullptr;
   } catch (const DamagedSourceError& error) {
     const auto [part, source_error] = repair_segment(environment_, request_.repair_sources,
@@ -161,13 +180,13 @@ StagingArea::Entry CopyRound::obtain_or_rebuild_segment(const SegmentReference& 
 
 StagingArea::Entry CopyRound::stage_segment(const SegmentReference& reference,
                                             StorageId storage_id) {
+  const std::string key = make_segment_key(storage_id, reference);
   // A later copy takes over the staged segments, but may have more sources for an incomplete one.
-  const std::string incomplete_key =
-      fmt::format("{}/{}", reference.content_key, request_.replica.replica_id);
+  const std::string incomplete_key = fmt::format("{}/{}", key, request_.replica.replica_id);
   StagingArea::Entry complete;
   const auto incomplete = staging_.get_or_make_entry(request_.replica, incomplete_key, [&] {
     StagingArea::Entry entry;
-    complete = staging_.get_or_make_entry(request_.replica, reference.content_key, [&] {
+    complete = staging_.get_or_make_entry(request_.replica, key, [&] {
       entry = obtain_or_rebuild_segment(reference, storage_id);
       return entry && entry->front().positions.cardinality() == reference.metadata.row_count
                  ? entry
@@ -181,7 +200,7 @@ StagingArea::Entry CopyRound::stage_segment(const SegmentReference& reference,
 bool CopyRound::import_segment(const SegmentReference& reference, StorageId storage_id,
                                SegmentImage& segment) {
   if (!reference.bytes.empty()) {
-    segment.stored = obtain_segment(reference);
+    segment.stored = obtain_segment(reference, storage_id);
     return true;
   }
   const StagingArea::Entry entry = stage_segment(reference, storage_id);
@@ -199,7 +218,7 @@ bool CopyRound::import_segment(const SegmentReference& reference, StorageId stor
                 "rows, which belong to the table with the storage id {}",
                 reference.metadata.file_name, storage_id);
   }
-  // Equal bytes in two tables may come with different designs.
+  // The design is not part of the bytes, and may differ in the old replica.
   auto stored = std::make_shared<StoredSegment>(part->stored->metadata, part->stored->segment,
                                                 part->stored->record_bytes);
   stored->metadata.design = reference.metadata.design;

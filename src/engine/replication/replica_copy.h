@@ -25,7 +25,8 @@ class CopyRound {
   [[nodiscard]] bool is_reusable(const StoredSegment& stored,
                                  const SegmentReference& reference) const;
   // Thread-safe.
-  std::shared_ptr<const StoredSegment> obtain_segment(const SegmentReference& reference);
+  std::shared_ptr<const StoredSegment> obtain_segment(const SegmentReference& reference,
+                                                      StorageId storage_id);
   // Stages the intact segments of `manifest` concurrently, and leaves the others to
   // stage_segment().
   void stage_intact_segments(const ReplicaManifest& manifest);
@@ -46,7 +47,7 @@ class CopyRound {
   StagingArea& staging_;
   const Requester& requester_;
   const CopyReplica& request_;
-  // The old replica's segments without known damage, by content key.
+  // The old replica's segments without known damage, by table and content key.
   std::map<std::string, std::weak_ptr<const StoredSegment>> old_segments_;
   // Its other segments.
   decltype(old_segments_) damaged_old_segments_;

@@ -10,6 +10,8 @@ constexpr int kMaxPassCount = 8;
 struct LeaderFile {
   const Shard* shard = nullptr;
   std::string content_key;
+  // SegmentReference::content_key.
+  std::string export_key;
 
   auto operator<=>(const LeaderFile&) const = default;
 };
@@ -27,7 +29,7 @@ std::vector<LeaderFile> list_leader_files(const ReplicationEnvironment& environm
     for (const TableManifest& table : manifest.tables) {
       for (const SegmentManifest& entry : table.segments) {
         if (!entry.segment.metadata.file_name.empty())
-          files.push_back({&shard, entry.segment.content_key});
+          files.push_back({&shard, get_reference_key(entry.segment), entry.segment.content_key});
       }
     }
   };
@@ -47,7 +49,7 @@ bool try_verify_files(const ReplicationEnvironment& environment, std::span<const
                                           shard.replicas.size() >= std::max<size_t>(copy_count, 2)))
       continue;
     const ReadSegmentBytesReply reply =
-        environment.verify_remote_file(shard.get_leader_node(), file.content_key);
+        environment.verify_remote_file(shard.get_leader_node(), file.export_key);
     if (reply.is_damaged)
       throw_error(sqlstate::kDataCorrupted, "shard {} has a damaged file", shard.id);
     if (reply.bytes) verified_files.insert(file);

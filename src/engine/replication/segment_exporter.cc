@@ -5,6 +5,10 @@
 
 namespace mpp {
 
+std::string get_reference_key(const SegmentReference& reference) {
+  return reference.content_key.substr(0, reference.content_key.find('.'));
+}
+
 SegmentReference SegmentExporter::export_segment(const std::shared_ptr<const StoredSegment>& stored,
                                                  size_t& inline_byte_budget) {
   if (stored->metadata.file_name.empty() && stored->record_bytes.size() <= inline_byte_budget) {
@@ -19,6 +23,12 @@ SegmentReference SegmentExporter::export_segment(const std::shared_ptr<const Sto
     });
     next_sweep_size_ = 2 * segments_.size() + 1;
   }
+  const std::string& file_name = stored->metadata.file_name;
+  if (std::ranges::any_of(segments_[reference.content_key], [&](const auto& each) {
+        const auto other = each.lock();
+        return other && !may_have_equal_checksums(other->metadata.file_name, file_name);
+      }))
+    reference.content_key = file_name;
   auto& copies = segments_[reference.content_key];
   std::erase_if(copies, [&](const auto& each) { return each.expired() || each.lock() == stored; });
   copies.push_back(stored);

@@ -18,6 +18,9 @@ using ImportSegment =
 // The bytes of small segments that one message may carry. The receiver fetches the others.
 inline constexpr size_t kMaxInlineSegmentBytes = size_t{4} << 20;
 
+// Returns the content key of a segment that the reference does not hold inline.
+std::string get_reference_key(const SegmentReference& reference);
+
 // Lets other nodes read this node's segments. It does not keep them alive. Thread-safe.
 class SegmentExporter {
  public:
@@ -25,7 +28,8 @@ class SegmentExporter {
       : segment_directory_(std::move(segment_directory)) {}
 
   // The reference holds the bytes of a segment without a file if `inline_byte_budget` covers them.
-  // They are then subtracted from it.
+  // They are then subtracted from it. If an exported file with other bytes has the same content
+  // key, the segment is exported under its file name instead.
   SegmentReference export_segment(const std::shared_ptr<const StoredSegment>& stored,
                                   size_t& inline_byte_budget);
   // Returns null if no exported segment has this key any longer.

@@ -175,7 +175,7 @@ RepairResult repair_segment(const ReplicationEnvironment& environment,
     }
   }
   for (const RemoteSegment& remote : remote_segments) {
-    if (remote.reference.content_key != damaged.content_key ||
+    if (get_reference_key(remote.reference) != get_reference_key(damaged) ||
         !have_same_row_range(remote.reference.metadata, damaged.metadata)) {
       continue;
     }

@@ -133,8 +133,8 @@ std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_n
   const Segment* pointer = segment.get();
   return {pointer, [this, file_name, segment = std::move(segment)](const Segment*) mutable {
             segment.reset();
-            damage_report_.remove_file(file_name);
-            options_.release_file(file_name);
+            // The records of several tables can name one file, and each opens it.
+            if (damage_report_.remove_file(file_name)) options_.release_file(file_name);
           }};
 }
 

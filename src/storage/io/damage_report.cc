@@ -11,10 +11,12 @@ void DamageReport::add_file(const std::string& file_name, uint64_t byte_count) {
   byte_counts_.emplace(file_name, byte_count);
 }
 
-void DamageReport::remove_file(const std::string& file_name) {
+bool DamageReport::remove_file(const std::string& file_name) {
   const MutexLock lock(mutex_);
   byte_counts_.extract(file_name);
-  if (!byte_counts_.contains(file_name)) messages_by_file_name_.erase(file_name);
+  if (byte_counts_.contains(file_name)) return false;
+  messages_by_file_name_.erase(file_name);
+  return true;
 }
 
 void DamageReport::mark_damaged(const std::string& file_name, std::string message) {

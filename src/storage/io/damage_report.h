@@ -19,7 +19,8 @@ struct DamagedFile {
 class DamageReport {
  public:
   void add_file(const std::string& file_name, uint64_t byte_count = 0);
-  void remove_file(const std::string& file_name);
+  // Undoes one add_file(). Returns whether that was the last for this name.
+  bool remove_file(const std::string& file_name);
   // Logs `message` unless the damage is known. Both methods ignore a file that is not in use.
   void mark_damaged(const std::string& file_name, std::string message);
   void mark_intact(const std::string& file_name);

@@ -301,6 +301,8 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::try_import_salvaged_file(
       const SegmentSource source(path, {.expected_byte_count = metadata.byte_count});
       const std::string bytes(source.read_range({0, source.measure_size()}).get_view());
       verify_segment_bytes(bytes, path);
+      if (!may_have_equal_checksums(add_checksum_to_file_name("", bytes), metadata.file_name))
+        continue;
       // Release 0.2.0 could give one content key to the differing parts of a split.
       const std::vector<RowId> row_ids = read_row_ids(*Segment::from_bytes(bytes));
       if (row_ids.size() != metadata.row_count ||

@@ -25,12 +25,12 @@ struct StoredSegment {
   CacheSlot<RowIdRuns> row_id_runs;
 };
 
-// Returns a name that the segment's copies on all nodes share. Segments with equal keys have the
-// same rows at the same positions. For a file, it is the name up to the first period.
+// Returns a name that the segment's copies on all nodes share. Segments of one table with equal
+// keys have the same rows at the same positions. For a file, it is the name up to the first period.
+// The splits of releases up to 0.3.0 could give one key to different files of two tables.
 std::string get_content_key(const StoredSegment& stored);
 std::string hash_to_content_key(std::string_view bytes);
-// Returns the content key of a clone of the file `source`. It differs from that of the source,
-// because a copy of a replica stores each key once, and no two tables may name one file.
+// Returns the content key of a clone of the file `source`, which differs from that of the source.
 std::string get_clone_content_key(const StoredSegment& source, StorageId target_id);
 
 // Flat columns, each with its number.
