@@ -59,6 +59,10 @@ struct ShardMap {
   // The shards of the hashed and round-robin tables. Their ranges ascend and cover all buckets.
   std::vector<Shard> shards;
   Shard replicated_shard;
+  // The id of an empty transaction that ended when a data loss was last accepted, or 0. A snapshot
+  // that does not see it may have had rows that no later deletion accounts for, and whose row ids
+  // were assigned again. Since cluster version 7.
+  uint64_t fence_gxid = 0;
 
   // Also finds kReplicatedShardId. Returns null for a shard that has been split.
   [[nodiscard]] const Shard* find_shard(ShardId shard_id) const;

@@ -334,7 +334,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
            .buffer_rows = std::bind_front(&Query::buffer_rows, this),
            .claim_rows = manager_.claim_rows_,
            .join_table_cache = &manager_.join_table_cache_,
-           .segment_loader = &manager_.segment_loader_},
+           .segment_loader = &manager_.segment_loader_,
+           .fence_gxid = request_.fence_gxid},
           manager_.options_.thread_count,
           {.on_ready =
                [weak_query = weak_from_this()] {

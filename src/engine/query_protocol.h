@@ -27,6 +27,8 @@ struct StartQuery {
   bool shares_packets = false;
   // See JobQueue.
   int32_t priority = 0;
+  // See ShardMap.
+  Gxid fence_gxid = kInvalidGxid;
 };
 
 // Session or dispatcher to data node. Stops the query, which still sends its QueryFinished.

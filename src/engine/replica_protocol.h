@@ -1,15 +1,20 @@
 #pragma once
 
-// The coordinator's requests that create and remove a node's replicas. Each is idempotent. A
-// request has no effect once the connection that carried it has ended, so only the coordinator that
-// last activated the node can change its replicas.
+// The coordinator's requests that create and remove a node's replicas. A replica id is built once.
+// A request has no effect once the connection that carried it has ended, so only the coordinator
+// that last activated the node can change its replicas.
 
 #include <vector>
 
 #include "common/shard_map.h"
 #include "storage/schema.h"
+#include "transaction/snapshot.h"
 
 namespace mpp {
+
+// The cluster version that has added ShardMap::fence_gxid, ReplicaStatus::prepared_gxids, and the
+// fields of RecoverReplica from `is_preparation` on.
+inline constexpr uint32_t kVerifiedRecoveryVersion = 7;
 
 // A notification of the current map. The node uses it only to send the files of a load to the
 // followers before the commit, so a missing or outdated map affects no result.
@@ -32,6 +37,8 @@ struct ReplicaStatus {
   uint32_t damaged_file_count = 0;
   // For each damaged file that is one of the UnrepairedFiles, its table.
   std::vector<StorageId> unrepaired_storage_ids;
+  // The prepared transactions that have written to the replica.
+  std::vector<Gxid> prepared_gxids;
 
   // Returns whether the replica is damaged, and a copy has already tried to repair all of that.
   [[nodiscard]] bool is_unrepairable() const {
@@ -79,15 +86,6 @@ struct CopyReplica {
   uint64_t copy_count = 0;
 };
 
-// Turns the node's own replica of a lost shard, even an incomplete one, into `replica`, after its
-// prepared transactions are settled. Has the precondition of CopyReplica::is_last_round.
-struct RecoverReplica {
-  ShardReplica replica;
-  // The request fails unless the node's replica has this id. With 0, the node must have no replica
-  // of the shard, and creates an empty one.
-  ReplicaId source_replica_id = 0;
-};
-
 struct SplitPart {
   ShardReplica replica;
   BucketRange buckets;
@@ -102,6 +100,29 @@ struct SplitReplica {
   bool is_last_round = false;
   // Their rows are divided by origin, even in the segments that name distribution columns.
   std::vector<StorageId> round_robin_storage_ids;
+};
+
+// Turns the node's own replica of a lost shard, even an incomplete one, into `replica`, after its
+// prepared transactions are settled. Precondition: no transaction can commit on the shard.
+struct RecoverReplica {
+  ShardReplica replica;
+  // The request fails unless the node's replica has this id. With 0, the node must have no replica
+  // of the shard, and creates an empty one unless `splits` has a source.
+  ReplicaId source_replica_id = 0;
+  // Does only the slow part, while commits are not paused: reads the files, and stages the parts.
+  bool is_preparation = false;
+  // The preparation fails if a file is damaged, which the node then reports.
+  bool verifies_files = false;
+  // The coordinator has no outcome for these prepared transactions. The result lacks their changes.
+  std::vector<Gxid> forgotten_gxids;
+  // If the node has only a replica from before the shard was split off, that is the first source.
+  // Each later source is a part of the previous split, and the shard is a part of the last.
+  std::vector<SplitReplica> splits;
+
+  [[nodiscard]] ShardReplica get_source() const {
+    return splits.empty() ? ShardReplica{replica.shard_id, source_replica_id}
+                          : splits.front().source;
+  }
 };
 
 // How one replica has divided a table.

@@ -68,6 +68,8 @@ struct QueryEnvironment {
   // Optional.
   JoinTableCache* join_table_cache = nullptr;
   SegmentLoader* segment_loader = nullptr;
+  // See ShardMap.
+  uint64_t fence_gxid = 0;
 };
 
 enum class FetchResult {

@@ -301,9 +301,6 @@ def test_returning_node_repairs_a_file_that_was_copied_damaged(start_cluster):
     assert cluster.execute(READ_NOTES.format("notes")) == [(20000, 200010000)]
 
 
-@pytest.mark.xfail(
-    strict=False, raises=TimeoutError, reason="the repair waits for mpp.repair_delay"
-)
 def test_returning_node_supplies_a_file_beside_a_lost_one(start_cluster):
     cluster = start_cluster(3, {**SETTINGS, "mpp.repair_delay": "8s"}, has_mirrors=True)
     for table in ("notes", "drafts"):

@@ -1,6 +1,7 @@
 // The command recover-shard. The coordinator plans each recovery; this code prints the plans, and
 // passes on the operator's acceptance of exactly those plans.
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
@@ -11,6 +12,10 @@
 
 namespace mppctl {
 namespace {
+
+std::vector<std::string> split_node_list(const std::string& list) {
+  return absl::StrSplit(list, ", ", absl::SkipEmpty());
+}
 
 // A row of the view mpp.lost_shards.
 struct LostShard {
@@ -29,30 +34,67 @@ struct LostShard {
     return fmt::format("SELECT mpp.accept_data_loss({}, '{}', '{}')", shard,
                        absl::StrReplaceAll(node, {{"'", "''"}}), source);
   }
+  // Returns whether the node of `announced` does not answer, as during its activation.
+  [[nodiscard]] bool awaits_node_of(const LostShard& announced) const {
+    return shard == announced.shard &&
+           std::ranges::count(split_node_list(down_nodes), announced.node) > 0;
+  }
+  // Returns whether this plan loses nothing that `announced` has not.
+  [[nodiscard]] bool is_covered_by(const LostShard& announced) const {
+    return announced.needs_acceptance() &&
+           std::tie(shard, node, source, stale_since) ==
+               std::tie(announced.shard, announced.node, announced.source, announced.stale_since);
+  }
 };
 
-// Replaces the coordinator's choice by the first of `node_names` that is a candidate.
-void choose_source(LostShard& shard, const std::vector<std::string>& node_names) {
-  std::vector<std::string> candidates =
-      absl::StrSplit(shard.alternative_nodes, ", ", absl::SkipEmpty());
+// Returns the nodes that --from can choose for the shard.
+std::vector<std::string> list_candidates(const LostShard& shard) {
+  if (!shard.needs_acceptance() || shard.source == "none") return {};
+  std::vector<std::string> candidates = split_node_list(shard.alternative_nodes);
   candidates.push_back(shard.node);
-  const auto name = std::ranges::find_first_of(node_names, candidates);
+  return candidates;
+}
+
+// Replaces the coordinator's choice by the first of `node_names` that is a candidate. Throws if an
+// earlier one may have the shard, but is down.
+void choose_source(LostShard& shard, const std::vector<std::string>& node_names) {
+  if (!shard.needs_acceptance()) return;
+  const auto name = std::ranges::find_first_of(node_names, list_candidates(shard));
+  for (const std::string& down_name : split_node_list(shard.down_nodes)) {
+    if (std::find(node_names.begin(), name, down_name) == name) continue;
+    throw_error("node \"{}\" of --from is down, and may have shard {}; start it first", down_name,
+                shard.shard);
+  }
   if (name == node_names.end()) return;
   shard.is_alternative = std::exchange(shard.node, *name) != *name;
   shard.alternative_nodes.clear();
 }
 
-std::vector<LostShard> list_lost_shards(CoordinatorClient& coordinator, const Options& options,
+// Throws if one of `node_names` can supply none of the shards that need an acceptance.
+void check_source_names(const std::vector<LostShard>& shards,
+                        const std::vector<std::string>& node_names) {
+  if (std::ranges::none_of(shards, &LostShard::needs_acceptance)) return;
+  for (const std::string& name : node_names) {
+    if (std::ranges::any_of(shards, [&](const LostShard& shard) {
+          return std::ranges::count(list_candidates(shard), name) > 0;
+        }))
+      continue;
+    throw_error(
+        "nothing was changed, because --from \"{}\" names no running node with the best copy of a "
+        "lost shard; see the columns node and alternative_nodes of mpp.lost_shards",
+        name);
+  }
+}
+
+std::vector<LostShard> list_lost_shards(CoordinatorClient& coordinator,
                                         Clock::time_point deadline) {
   constexpr char kQuery[] = R"(
       SELECT shard, state, node, source, stale_since, down_nodes, alternative_nodes
       FROM mpp.lost_shards ORDER BY shard)";
   coordinator.execute_statement("SELECT mpp.refresh_shard_views()", deadline);
   std::vector<LostShard> shards;
-  for (const auto& row : coordinator.execute_statement(kQuery, deadline)) {
+  for (const auto& row : coordinator.execute_statement(kQuery, deadline))
     shards.push_back({row[0], row[1], row[2], row[3], row[4], row[5], row[6]});
-    choose_source(shards.back(), options.source_node_names);
-  }
   return shards;
 }
 
@@ -60,12 +102,20 @@ std::string describe_plan(const LostShard& shard) {
   if (shard.source == "current replica")
     return fmt::format("node \"{}\" has every commit", shard.node);
   if (shard.source == "none") return "no running node has a copy; all its rows would be lost";
-  if (shard.is_alternative)
-    return fmt::format("node \"{}\" was chosen; commits since an unknown time may be missing",
-                       shard.node);
-  return fmt::format(
-      "it would continue with the {} of node \"{}\"; commits since {} may be missing", shard.source,
-      shard.node, shard.stale_since.empty() ? "an unknown time" : shard.stale_since);
+  if (shard.is_alternative) {
+    return fmt::format(
+        "node \"{}\" was chosen; commits since an unknown time, and the rows of any damaged files, "
+        "may be missing",
+        shard.node);
+  }
+  std::vector<std::string> losses;
+  if (!shard.source.ends_with("current replica")) {
+    losses.push_back("commits since " +
+                     (shard.stale_since.empty() ? "an unknown time" : shard.stale_since));
+  }
+  if (shard.source.starts_with("damaged")) losses.emplace_back("the rows of its damaged files");
+  return fmt::format("it would continue with the {} of node \"{}\"; {} may be missing",
+                     shard.source, shard.node, absl::StrJoin(losses, " and "));
 }
 
 void print_plan(const LostShard& shard) {
@@ -73,7 +123,7 @@ void print_plan(const LostShard& shard) {
   if (shard.needs_acceptance() && !shard.down_nodes.empty())
     fmt::print("  These nodes are down, and may have a better copy: {}\n", shard.down_nodes);
   if (shard.needs_acceptance() && !shard.alternative_nodes.empty())
-    fmt::print("  These nodes have a copy that may be newer: {}\n", shard.alternative_nodes);
+    fmt::print("  These nodes have a copy that may be better: {}\n", shard.alternative_nodes);
 }
 
 void check_acceptance(const LostShard& shard, const Options& options) {
@@ -85,7 +135,7 @@ void check_acceptance(const LostShard& shard, const Options& options) {
   }
   if (!shard.alternative_nodes.empty()) {
     throw_error(
-        "nothing was changed, because any of the nodes {}, {} may have the newest copy of shard "
+        "nothing was changed, because any of the nodes {}, {} may have the best copy of shard "
         "{}; choose one with --from NODE",
         shard.node, shard.alternative_nodes, shard.shard);
   }
@@ -105,7 +155,7 @@ void recover_shards(const Options& options) {
   const Clock::time_point deadline = Clock::now() + options.get_timeout();
   std::vector<LostShard> plans;
   const auto are_plans_final = [&] {
-    plans = list_lost_shards(coordinator, options, deadline);
+    plans = list_lost_shards(coordinator, deadline);
     if (std::ranges::count(plans, "needs quorum", &LostShard::state) > 0) {
       throw_error(
           "most data nodes that hold replicas are down; start them, if necessary with empty disks, "
@@ -120,6 +170,9 @@ void recover_shards(const Options& options) {
         options.timeout_seconds);
   }
   if (plans.empty()) return fmt::print("No shard is lost.\n");
+  const std::vector<LostShard> original_plans = plans;
+  for (LostShard& plan : plans) choose_source(plan, options.source_node_names);
+  check_source_names(original_plans, options.source_node_names);
   std::ranges::for_each(plans, print_plan);
   if (std::ranges::any_of(plans, &LostShard::needs_acceptance)) {
     fmt::print(
@@ -129,21 +182,35 @@ void recover_shards(const Options& options) {
   std::fflush(stdout);
   for (const LostShard& plan : plans) check_acceptance(plan, options);
 
+  // The activation of an old disk, or the verification of the files, can reveal a larger loss.
+  std::vector<LostShard> changed_plans;
   const auto advance_recovery = [&] {
-    const std::vector<LostShard> shards = list_lost_shards(coordinator, options, deadline);
-    for (const LostShard& shard : shards) {
-      if (!shard.needs_acceptance() || !options.accepts_data_loss) continue;
-      const std::string statement = shard.make_acceptance_statement();
-      if (std::ranges::count(plans, statement, &LostShard::make_acceptance_statement) > 0)
-        coordinator.execute_statement(statement, deadline);
+    std::vector<LostShard> shards = list_lost_shards(coordinator, deadline);
+    changed_plans.clear();
+    for (LostShard& shard : shards) {
+      if (!shard.needs_acceptance()) continue;
+      choose_source(shard, options.source_node_names);
+      if (std::ranges::any_of(plans, std::bind_front(&LostShard::is_covered_by, &shard))) {
+        coordinator.execute_statement(shard.make_acceptance_statement(), deadline);
+      } else if (std::ranges::none_of(plans, std::bind_front(&LostShard::awaits_node_of, &shard))) {
+        changed_plans.push_back(shard);
+      }
     }
-    return shards.empty();
+    return shards.size() == changed_plans.size();
   };
   if (!wait_until(advance_recovery, deadline)) {
     throw_error(
         "the shards were not recovered within --timeout ({} s); see mpp.balance.last_error, and "
         "repeat the command",
         options.timeout_seconds);
+  }
+  if (!changed_plans.empty()) {
+    std::ranges::for_each(changed_plans, print_plan);
+    std::fflush(stdout);
+    throw_error(
+        "{} shards are still lost, because their plans have changed as printed; start the nodes "
+        "that have their rows, or repeat the command with --accept-data-loss",
+        changed_plans.size());
   }
   fmt::print("Every shard is available. \"mppctl rebalance\" waits for the remaining copies.\n");
 }

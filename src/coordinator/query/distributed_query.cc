@@ -9,6 +9,7 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/node_assignment.h"
@@ -91,11 +92,11 @@ class RunningQuery final : public DistributedQuery {
     record_query_dispatch(registration_->get_query_id(), node_indexes_.size());
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
-      notify_nodes(
-          node_indexes_,
-          StartQuery{registration_->get_query_id(), std::move(transaction), encode_plan(*plan),
-                     settings, is_analyzed, MyProcPid, shares_packets, grant_->get_node_priority()},
-          urgency);
+      notify_nodes(node_indexes_,
+                   StartQuery{registration_->get_query_id(), std::move(transaction),
+                              encode_plan(*plan), settings, is_analyzed, MyProcPid, shares_packets,
+                              grant_->get_node_priority(), get_shard_map()->fence_gxid},
+                   urgency);
     }
     execution_ =
         RootExecution::create(std::move(plan), {.query_id = registration_->get_query_id(),

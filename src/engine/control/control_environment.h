@@ -89,6 +89,12 @@ class ControlEnvironment {
   // Returns for how long the longest of the recently ended transactions has held its locks.
   virtual ControlTime get_transaction_duration() = 0;
 
+  // Returns whether the status of the transaction has been removed, so that no node can settle it.
+  virtual bool is_outcome_forgotten(Gxid gxid) = 0;
+  // Returns the id of a transaction that has begun and ended within the call, and that is never
+  // assigned again, or kInvalidGxid if that is impossible for now.
+  virtual Gxid try_assign_fence_gxid() = 0;
+
   virtual void log_event(const std::string& message) = 0;
 };
 

@@ -39,7 +39,7 @@ struct NodeSummary {
 // What a node has of a lost shard, from the worst to the best.
 enum class RecoverySource : uint8_t {
   kNone,
-  // A replica on an old copy of the node's disk, or from before an accepted data loss.
+  // A replica on an old copy of the node's disk, or from before a split or an accepted data loss.
   kOldDisk,
   // A removed replica that may lack commits.
   kStaleReplica,
@@ -52,7 +52,7 @@ enum class RecoveryState : uint8_t {
   kNeedsQuorum,
   // The delay for removing a listed replica has not passed, or a node's report is outstanding.
   kWaiting,
-  // The recovery may lose commits, so an operator must accept it.
+  // The recovery may lose commits or the rows of damaged files, so an operator must accept it.
   kNeedsAcceptance,
   kRecovering,
 };
@@ -70,6 +70,8 @@ struct LostShard {
   std::vector<NodeIndex> down_nodes;
   // The connected nodes whose copies are not known to be older than `source`.
   std::vector<NodeIndex> alternative_nodes;
+  // A file of `source` is damaged.
+  bool is_damaged = false;
 
   bool operator==(const LostShard&) const = default;
 };

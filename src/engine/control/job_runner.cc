@@ -167,7 +167,8 @@ bool JobRunner::advance_phase(RunningJob& job) {
       job.phase = Phase::kLocking;
       return true;
     case Phase::kLocking:
-      if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id, is_deferrable(job))) {
+      if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id, is_deferrable(job)) &&
+          !job.is_takeover) {
         if (now_ <= job.phase_start_time + get_drain_timeout(job)) return false;
         job.error = "a transaction that has written the shard is still open";
         next_write_lock_time_ =
@@ -195,6 +196,8 @@ bool JobRunner::advance_phase(RunningJob& job) {
       environment_.log_event(
           fmt::format("{} is complete, after {} bytes", describe_job(job), job.total_byte_count));
       failures_.erase({job.kind, job.shard_id, job.node_index});
+      // A copy ends the attempts to recover the shard from the node's damaged replica.
+      failures_.erase({JobKind::kRecovery, job.shard_id, job.node_index});
       monitor_.expire_report(job.node_index);
       job.phase = Phase::kDone;
       return true;
@@ -212,9 +215,11 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
     job.unanswered_request_ids.insert(environment_.send_request(
         node_index, monitor_.get_node(node_index).connection.generation, std::move(request)));
   };
-  if (job.kind == JobKind::kRecovery && is_last_round) {
-    send_request(job.node_index,
-                 RecoverReplica{{job.shard_id, job.replica_id}, job.recovered_replica_id});
+  if (job.kind == JobKind::kRecovery &&
+      (is_last_round || job.recovery.verifies_files || !job.recovery.splits.empty())) {
+    job.recovery.replica = {job.shard_id, job.replica_id};
+    job.recovery.is_preparation = !is_last_round;
+    send_request(job.node_index, job.recovery);
   }
   for (const ReplicaLocation source : job.sources) {
     if (job.kind == JobKind::kCopy) {
@@ -289,6 +294,8 @@ void JobRunner::release_lock(const RunningJob& job) {
 
 void JobRunner::abandon_job(const RunningJob& job) {
   record_failure(job, job.error);
+  // The node may have found damage.
+  if (job.kind == JobKind::kRecovery) monitor_.expire_report(job.node_index);
   if (job.kind == JobKind::kCopy)
     abandoned_replicas_.push_back({job.node_index, {job.shard_id, job.replica_id}});
   for (const SplitPart& part : job.parts) {

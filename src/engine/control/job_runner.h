@@ -28,8 +28,11 @@ struct ShardJob {
   std::vector<SplitPart> parts;
   // The shard's commits are slow anyway, so the first wait for the lock is longer.
   bool is_urgent = false;
-  // RecoverReplica::source_replica_id.
-  ReplicaId recovered_replica_id = 0;
+  // The request of a recovery, without its `replica`.
+  RecoverReplica recovery;
+  // The recovery replaces replicas that are up. Their commits hold the lock while they wait for the
+  // stale mark of its source, so it does not wait for them.
+  bool is_takeover = false;
   // A recovery is abandoned unless the shard stays exactly like this.
   std::optional<Shard> lost_shard;
 };

@@ -304,6 +304,11 @@ std::vector<BucketRange> plan_split(BucketRange buckets, size_t node_count) {
          kMaxImbalance * shard_count * part_count) {
     ++part_count;
   }
+  return divide_buckets(buckets, part_count);
+}
+
+std::vector<BucketRange> divide_buckets(BucketRange buckets, size_t part_count) {
+  const size_t bucket_count = buckets.end - buckets.begin;
   const auto get_first_bucket = [&](size_t part) {
     return static_cast<uint32_t>(buckets.begin + part * bucket_count / part_count);
   };

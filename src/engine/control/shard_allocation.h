@@ -48,6 +48,9 @@ ClusterLayout make_layout(ShardMap map);
 // Returns the layout of a new cluster, in which every target has an empty replica.
 ClusterLayout make_initial_layout(std::span<const AllocationNode> nodes, size_t copy_count);
 
+// Returns the ranges of a split into `part_count` parts.
+std::vector<BucketRange> divide_buckets(BucketRange buckets, size_t part_count);
+
 // Returns the ranges into which a shard should be split in a cluster of `node_count` nodes, or
 // nothing if it is small enough.
 std::vector<BucketRange> plan_split(BucketRange buckets, size_t node_count);

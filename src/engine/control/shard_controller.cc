@@ -168,7 +168,7 @@ void ShardController::accept_data_loss(const LostShard& plan) {
   std::optional<LostShard> current_plan = plan_recovery(editor_.get_next(), *shard);
   if (current_plan && contains_node(current_plan->alternative_nodes, plan.node_index))
     current_plan->node_index = plan.node_index;
-  if (current_plan == plan) recovery_.accept_data_loss(plan);
+  if (current_plan == plan) recovery_.accept_data_loss(*shard, plan);
 }
 
 std::optional<LostShard> ShardController::plan_recovery(const ClusterLayout& layout,
@@ -178,8 +178,17 @@ std::optional<LostShard> ShardController::plan_recovery(const ClusterLayout& lay
         const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
         return node.connection.is_up && !(node.is_answering() && is_missing(shard.id, replica));
       });
-  if (is_available || is_upgrade_pending()) return std::nullopt;
-  return recovery_.plan_recovery(shard, get_targets(layout, shard));
+  if (is_upgrade_pending()) return std::nullopt;
+  if (!is_available) return recovery_.plan_recovery(shard, get_targets(layout, shard));
+  // A copy could not repair a file whose row ids are lost too, and would overwrite the intact rows.
+  if (shard.find_current_removed_replica() == nullptr ||
+      !std::ranges::all_of(shard.replicas,
+                           [&](ReplicaLocation replica) { return is_damaged(shard.id, replica); }))
+    return std::nullopt;
+  const LostShard plan = recovery_.plan_recovery(shard, get_targets(layout, shard));
+  return plan.state == RecoveryState::kRecovering && is_node_usable(plan.node_index)
+             ? std::optional(plan)
+             : std::nullopt;
 }
 
 // The files of those replicas are dropped only after this change is published.
@@ -479,7 +488,13 @@ void ShardController::start_copies(const Shard& shard) {
                      !get_status(shard.id, source).unrepaired_storage_ids.empty(),
                  list_repair_sources(shard, source)};
     // One damaged file must not keep the shard's other rows and its new commits at fewer copies.
-    job.keeps_damaged_files = shard.id == kReplicatedShardId || shard.replicas.size() < copy_count_;
+    // A target that has all rows takes over instead, once the failed copy has revealed the damage.
+    // The old replica of a returning node may repair some of the files, which is progress too.
+    const bool may_lessen_damage =
+        old_replica.is_complete && get_status(shard.id, source).is_unrepairable();
+    job.keeps_damaged_files = (shard.id == kReplicatedShardId ||
+                               shard.replicas.size() < copy_count_ || may_lessen_damage) &&
+                              !recovery_.has_lossless_source(shard, target);
     const uint64_t available_bytes = target_node.report.free_disk_bytes + old_replica.byte_count;
     const uint64_t needed_bytes = get_reported_status(source_node).byte_count;
     job.removes_obsolete_files = available_bytes < needed_bytes && !is_any_replica_damaged();

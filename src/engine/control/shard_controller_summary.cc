@@ -28,7 +28,8 @@ ControlSummary ShardController::make_summary() const {
     if (const std::optional<LostShard> plan = plan_recovery(layout, *shard)) {
       summary.lost_shards.push_back(*plan);
       if (shard->is_fenced() || (plan->source == RecoverySource::kCurrentReplica &&
-                                 plan->state != RecoveryState::kNeedsQuorum))
+                                 plan->state != RecoveryState::kNeedsQuorum &&
+                                 plan->state != RecoveryState::kNeedsAcceptance))
         add_replica(shard->id, plan->node_index, false, ReplicaState::kCopying);
       if (summary.last_error.empty() && plan->state == RecoveryState::kNeedsAcceptance) {
         summary.last_error =

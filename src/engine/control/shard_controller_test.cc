@@ -159,6 +159,8 @@ class ModelCluster final : public ControlEnvironment {
     locks.erase({kind, shard_id});
   }
   ControlTime get_transaction_duration() override { return {}; }
+  bool is_outcome_forgotten(Gxid /*gxid*/) override { return false; }
+  Gxid try_assign_fence_gxid() override { return 1; }
   void log_event(const std::string& /*message*/) override {}
 
   ClusterLayout layout;

@@ -2,36 +2,85 @@
 
 #include <algorithm>
 
+#include "engine/control/split_history.h"
+
 namespace mpp {
 
-std::optional<RecoverySource> ShardRecovery::find_source(const Shard& shard,
+bool ShardRecovery::can_send_current_format() const {
+  return editor_.get_published().cluster_version >= kVerifiedRecoveryVersion;
+}
+
+ShardRecovery::Source ShardRecovery::find_unsplit_source(const Shard& shard,
                                                          NodeIndex node_index) const {
+  Source source;
+  if (!can_send_current_format()) return source;
+  for (const ReplicaStatus& status : monitor_.get_node(node_index).report.replicas) {
+    auto splits = list_splits(editor_.get_next().bucket_ranges, status.replica, shard.id);
+    // A split must read every file.
+    if (splits.empty() || status.is_damaged) continue;
+    if (source.splits.empty() || splits.size() < source.splits.size())
+      source = {.kind = RecoverySource::kOldDisk,
+                .status = &status,
+                .splits = std::move(splits),
+                .is_unsplit = true};
+  }
+  return source;
+}
+
+std::optional<ShardRecovery::Source> ShardRecovery::find_source(const Shard& shard,
+                                                                NodeIndex node_index) const {
   const NodeMonitor::Node& node = monitor_.get_node(node_index);
   const RemovedReplica* removed = shard.find_removed_replica(node_index);
   if (node.connection.has_invalid_disk) {
-    const bool had_replica = removed != nullptr || shard.find_replica(node_index) != nullptr;
-    return had_replica && !node.connection.has_empty_disk ? RecoverySource::kOldDisk
-                                                          : RecoverySource::kNone;
+    if (node.connection.has_empty_disk) return Source();
+    return Source{.kind = RecoverySource::kOldDisk,
+                  .is_unsplit = removed == nullptr && shard.find_replica(node_index) == nullptr};
   }
   if (!node.is_answering()) return std::nullopt;
-  const ReplicaStatus* status = node.find_replica(shard.id);
-  if (status == nullptr) return RecoverySource::kNone;
-  if (!status->is_complete || status->replica.replica_id < shard.min_replica_id)
-    return RecoverySource::kOldDisk;
+  Source source{RecoverySource::kOldDisk, node.find_replica(shard.id)};
+  if (source.status == nullptr) source = find_unsplit_source(shard, node_index);
+  if (source.status == nullptr) return source;
+  std::ranges::copy_if(source.status->prepared_gxids, std::back_inserter(source.forgotten_gxids),
+                       [&](Gxid gxid) { return environment_.is_outcome_forgotten(gxid); });
+  const ReplicaId replica_id = source.status->replica.replica_id;
+  if (!source.is_complete() || source.is_unsplit || replica_id < shard.min_replica_id)
+    return source;
   // A replica with a higher id is a copy of a listed replica that was made after the removal.
-  return removed != nullptr && removed->is_current() &&
-                 status->replica.replica_id >= removed->location.replica_id
-             ? RecoverySource::kCurrentReplica
-             : RecoverySource::kStaleReplica;
+  source.kind = removed != nullptr && removed->is_current() && source.forgotten_gxids.empty() &&
+                        replica_id >= removed->location.replica_id
+                    ? RecoverySource::kCurrentReplica
+                    : RecoverySource::kStaleReplica;
+  return source;
 }
 
-RecoveryState ShardRecovery::find_state(const Shard& shard, RecoverySource source) const {
+bool ShardRecovery::has_lossless_source(const Shard& shard, NodeIndex node_index) const {
+  const std::optional<Source> source = find_source(shard, node_index);
+  return source && source->is_lossless();
+}
+
+// Only its activation shows what an old disk has, and only the recovery verifies the files.
+bool ShardRecovery::is_accepted(const Shard& shard, NodeIndex node_index,
+                                const Source& source) const {
+  const auto entry = acceptances_.find(shard.id);
+  // After a restart of the coordinator, only the fence remains.
+  const Acceptance accepted = entry != acceptances_.end() && entry->second.shard == shard
+                                  ? entry->second
+                                  : Acceptance{.node_index = shard.get_leader_node()};
+  return accepted.node_index == node_index &&
+         (shard.is_fenced() ||
+          (accepted.is_damaged && source.kind == RecoverySource::kCurrentReplica)) &&
+         (source.kind != RecoverySource::kNone || accepted.is_absent) &&
+         (!source.is_damaged() || accepted.is_damaged) &&
+         (source.is_complete() || !accepted.is_complete);
+}
+
+RecoveryState ShardRecovery::find_state(const Shard& shard, const Source& source) const {
   for (const ReplicaLocation replica : shard.replicas) {
     const NodeConnection& connection = monitor_.get_node(replica.node_index).connection;
     if (connection.is_up || monitor_.should_remove_replicas(replica.node_index, options_)) continue;
     return connection.is_needed_for_quorum ? RecoveryState::kNeedsQuorum : RecoveryState::kWaiting;
   }
-  if (source == RecoverySource::kCurrentReplica) return RecoveryState::kRecovering;
+  if (source.is_lossless()) return RecoveryState::kRecovering;
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     const NodeMonitor::Node& node = monitor_.get_node(index);
     // The node's first report may show a better copy.
@@ -43,64 +92,92 @@ RecoveryState ShardRecovery::find_state(const Shard& shard, RecoverySource sourc
 LostShard ShardRecovery::plan_recovery(const Shard& shard,
                                        std::span<const NodeIndex> targets) const {
   LostShard plan{.shard_id = shard.id};
-  std::optional<std::tuple<bool, bool, RecoverySource, int64_t, bool, bool>> best_rank;
+  std::optional<std::tuple<bool, bool, bool, RecoverySource, int64_t, bool, bool>> best_rank;
+  std::map<NodeIndex, Source> copies;
+  Source best_source;
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     const RemovedReplica* removed = shard.find_removed_replica(index);
-    const bool is_listed = shard.find_replica(index) != nullptr;
     const bool is_target = std::ranges::count(targets, index) > 0;
-    const std::optional<RecoverySource> source = find_source(shard, index);
+    const std::optional<Source> source = find_source(shard, index);
     if (!source) {
-      if (is_listed || is_target || removed != nullptr) plan.down_nodes.push_back(index);
+      if (shard.find_replica(index) != nullptr || is_target || removed != nullptr)
+        plan.down_nodes.push_back(index);
       continue;
     }
-    const ReplicaStatus* status = monitor_.get_node(index).find_replica(shard.id);
-    const bool is_accepted = shard.is_fenced() && is_listed;
-    const int64_t stale_since =
-        source == RecoverySource::kStaleReplica && removed != nullptr ? removed->stale_since : 0;
-    const bool has_copy = source != RecoverySource::kNone;
-    if (has_copy) plan.alternative_nodes.push_back(index);
-    // Only its activation shows that an accepted old disk lacks the shard. Another copy then wins.
-    const std::tuple rank(has_copy, is_accepted, *source, stale_since,
-                          status == nullptr || !status->is_damaged, is_target);
+    const bool is_source_accepted = is_accepted(shard, index, *source);
+    // A forgotten transaction may have committed before the replica became stale.
+    const int64_t stale_since = source->kind == RecoverySource::kStaleReplica &&
+                                        removed != nullptr && source->forgotten_gxids.empty()
+                                    ? removed->stale_since
+                                    : 0;
+    const bool has_copy = source->kind != RecoverySource::kNone;
+    if (has_copy) copies[index] = *source;
+    const std::tuple rank(has_copy, is_source_accepted, !source->is_unsplit, source->kind,
+                          stale_since, !source->is_damaged(), is_target);
     if (best_rank && rank <= *best_rank) continue;
     best_rank = rank;
+    best_source = *source;
     plan.node_index = index;
-    plan.source = *source;
+    plan.source = source->kind;
     plan.stale_since = stale_since;
-    plan.state = is_accepted ? RecoveryState::kRecovering : find_state(shard, *source);
+    plan.is_damaged = source->is_damaged();
+    plan.state = is_source_accepted ? RecoveryState::kRecovering : find_state(shard, *source);
   }
-  std::erase_if(plan.alternative_nodes, [&](NodeIndex index) {
+  for (const auto& [index, source] : copies) {
     const RemovedReplica* removed = shard.find_removed_replica(index);
-    return index == plan.node_index || plan.source == RecoverySource::kCurrentReplica ||
-           (removed != nullptr && !removed->is_current() &&
-            removed->stale_since <= plan.stale_since);
-  });
-  if (!best_rank) plan.state = std::min(find_state(shard, plan.source), RecoveryState::kWaiting);
+    const bool is_older =
+        plan.source == RecoverySource::kCurrentReplica ||
+        (source.is_unsplit && !best_source.is_unsplit) ||
+        (removed != nullptr && !removed->is_current() && removed->stale_since <= plan.stale_since);
+    if (index != plan.node_index && (!is_older || (plan.is_damaged && !source.is_damaged())))
+      plan.alternative_nodes.push_back(index);
+  }
+  if (!best_rank) plan.state = std::min(find_state(shard, {}), RecoveryState::kWaiting);
   return plan;
 }
 
 void ShardRecovery::start_recovery(const Shard& shard, const LostShard& plan) {
-  const NodeMonitor::Node& node = monitor_.get_node(plan.node_index);
-  if (plan.state != RecoveryState::kRecovering || !node.is_answering() ||
+  if (plan.state != RecoveryState::kRecovering ||
+      !monitor_.get_node(plan.node_index).is_answering() ||
       jobs_.has_job(JobKind::kRecovery, shard.id) ||
       jobs_.has_job(JobKind::kCopy, shard.id, plan.node_index) ||
       !jobs_.may_start(JobKind::kRecovery, shard.id, plan.node_index)) {
     return;
   }
-  const ReplicaStatus* status = node.find_replica(shard.id);
-  jobs_.start_job({.kind = JobKind::kRecovery,
-                   .shard_id = shard.id,
-                   .node_index = plan.node_index,
-                   .recovered_replica_id = status == nullptr ? 0 : status->replica.replica_id,
-                   .lost_shard = shard});
+  Source source = find_source(shard, plan.node_index).value_or(Source());
+  const bool has_replica = source.status != nullptr && !source.is_unsplit;
+  const bool is_leader_up = monitor_.get_node(shard.get_leader_node()).connection.is_up;
+  jobs_.start_job(
+      {.kind = JobKind::kRecovery,
+       .shard_id = shard.id,
+       .node_index = plan.node_index,
+       .recovery = {.source_replica_id = has_replica ? source.status->replica.replica_id : 0,
+                    .verifies_files = !source.is_damaged() && can_send_current_format(),
+                    .forgotten_gxids = std::move(source.forgotten_gxids),
+                    .splits = std::move(source.splits)},
+       .is_takeover = !shard.is_fenced() && is_leader_up,
+       .lost_shard = shard});
 }
 
-void ShardRecovery::accept_data_loss(const LostShard& plan) {
-  environment_.log_event(fmt::format(
-      "fencing the replicas of {}, because a data loss was accepted; it continues on data node "
-      "\"{}\"",
-      describe_shard(plan.shard_id), options_.nodes[plan.node_index].name));
-  editor_.fence_shard(plan.shard_id, plan.node_index);
+void ShardRecovery::accept_data_loss(const Shard& shard, const LostShard& plan) {
+  const Source source = find_source(shard, plan.node_index).value_or(Source());
+  // Without a fence, the other replicas can still repair the damaged files of a current one.
+  if (source.kind != RecoverySource::kCurrentReplica &&
+      (!shard.is_fenced() || shard.get_leader_node() != plan.node_index)) {
+    if (can_send_current_format()) {
+      const Gxid fence_gxid = environment_.try_assign_fence_gxid();
+      if (fence_gxid == kInvalidGxid) return;
+      editor_.edit_layout().map.fence_gxid = fence_gxid;
+    }
+    environment_.log_event(fmt::format(
+        "fencing the replicas of {}, because a data loss was accepted; it continues on data node "
+        "\"{}\"",
+        describe_shard(plan.shard_id), options_.nodes[plan.node_index].name));
+    editor_.fence_shard(plan.shard_id, plan.node_index);
+  }
+  acceptances_[plan.shard_id] = {*editor_.get_next().map.find_shard(plan.shard_id), plan.node_index,
+                                 source.kind == RecoverySource::kNone, source.is_damaged(),
+                                 source.is_complete()};
 }
 
 }  // namespace mpp

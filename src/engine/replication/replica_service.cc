@@ -60,6 +60,8 @@ void ReplicaService::handle(const Requester& requester, ListReplicas request) {
     const NodeStore::Lock lock = store_.acquire_lock();
     for (const auto& [replica, is_complete] : store_.list_replicas()) {
       ReplicaStatus status{replica, is_complete};
+      if (store_.get_node_record().epoch.cluster_version >= kVerifiedRecoveryVersion)
+        status.prepared_gxids = store_.find_prepared_writers(replica);
       for (const auto& [table_id, table] : store_.get_tables(replica)) {
         for (const auto& [segment_id, segment] : table.get_segments()) {
           const SegmentMetadata& metadata = segment.stored->metadata;
@@ -126,12 +128,14 @@ ReplicaImage ReplicaService::export_replica(const Requester& requester, ShardRep
 }
 
 void ReplicaService::run_when_settled(const Requester& requester, ShardReplica replica,
-                                      absl::FunctionRef<void()> action) {
+                                      absl::FunctionRef<void()> action,
+                                      std::span<const Gxid> ignored_gxids) {
   const auto deadline = std::chrono::steady_clock::now() + environment_.peer_timeout;
   for (int poll_count = 0;; ++poll_count) {
     NodeStore::Lock lock = store_.acquire_lock();
     environment_.replies.check_is_current(requester);
     std::vector<Gxid> gxids = store_.find_prepared_writers(replica);
+    std::erase_if(gxids, [&](Gxid gxid) { return std::ranges::count(ignored_gxids, gxid) > 0; });
     if (gxids.empty()) return action();
     lock.unlock();
     if (std::chrono::steady_clock::now() > deadline) {
@@ -152,6 +156,12 @@ void ReplicaService::finish_round(const Requester& requester, NewReplicas replic
   // connection before it takes that lock, so no replica is installed for an earlier coordinator
   // after it.
   environment_.replies.check_is_current(requester);
+  // A coordinator that was forced to start from an old disk assigns replica ids again.
+  for (const auto& [replica, image] : replicas) {
+    if (!store_.has_replica(replica)) continue;
+    throw_error(sqlstate::kSerializationFailure, "another job has built replica {} of shard {}",
+                replica.replica_id, replica.shard_id);
+  }
   for (auto& [replica, image] : replicas) {
     store_.install_replica(replica, std::move(image));
     staging_.discard_build(replica);
@@ -190,15 +200,44 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
 
 void ReplicaService::handle(const Requester& requester, RecoverReplica request) {
   check_shard_id(request.replica.shard_id);
-  submit(last_round_threads_, requester, [this, requester, request] {
-    hit_fault_point("replica_before_install");
-    const ShardReplica source{request.replica.shard_id, request.source_replica_id};
-    run_when_settled(requester, source, [&]() MPP_REQUIRES(store_) {
-      store_.recover_replica(request.replica, source.replica_id);
-      environment_.replies.send_reply_after_flush(
-          requester, ReplicaBuildReply{.vote_number = store_.get_participant().get_vote_number()});
-    });
+  staging_.begin_round(request.replica);
+  WorkerPool& pool = request.is_preparation ? background_threads_ : last_round_threads_;
+  submit(pool, requester,
+         [this, requester, request = std::move(request)] { recover_replica(requester, request); });
+}
+
+void ReplicaService::verify_files(const Requester& requester, ShardReplica replica) {
+  NodeStore::Lock lock = store_.acquire_lock();
+  const auto segments = store_.list_segments(replica);
+  lock.unlock();
+  const auto damaged_count = std::ranges::count_if(segments, [&](const auto& stored) {
+    environment_.replies.check_is_current(requester);
+    return !stored->metadata.file_name.empty() && !is_file_intact(environment_.files, *stored);
   });
+  if (damaged_count == 0) return;
+  throw_error(sqlstate::kDataCorrupted, "{} segment files of shard {} are damaged", damaged_count,
+              replica.shard_id);
+}
+
+void ReplicaService::recover_replica(const Requester& requester, const RecoverReplica& request) {
+  const ShardReplica source = request.get_source();
+  if (request.is_preparation && request.verifies_files) verify_files(requester, source);
+  ReplicaImage image;
+  if (request.is_preparation) {
+    const NodeStore::Lock lock = store_.acquire_lock();
+    image = store_.export_recovery_source(source);
+  } else {
+    run_when_settled(
+        requester, source,
+        [&]() MPP_REQUIRES(store_) { image = store_.export_recovery_source(source); },
+        request.forgotten_gxids);
+  }
+  image = extract_recovered_image(
+      std::move(image), request, environment_.builder,
+      std::bind_front(&StagingArea::get_or_make_entry, &staging_, request.replica));
+  NewReplicas replicas;
+  if (!request.is_preparation) replicas.emplace_back(request.replica, std::move(image));
+  finish_round(requester, std::move(replicas), {});
 }
 
 void ReplicaService::handle(const Requester& requester, SplitReplica request) {

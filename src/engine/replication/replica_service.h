@@ -41,9 +41,13 @@ class ReplicaService {
   void submit(WorkerPool& pool, const Requester& requester, Serve serve);
   void copy_replica(const Requester& requester, const CopyReplica& request);
   void split_replica(const Requester& requester, const SplitReplica& request);
-  // Calls `action` under the store's lock, as soon as the replica has no prepared transaction.
+  void recover_replica(const Requester& requester, const RecoverReplica& request);
+  // Reads all files of the replica. Throws Error if one is damaged.
+  void verify_files(const Requester& requester, ShardReplica replica);
+  // Calls `action` under the store's lock, as soon as the replica has no prepared transaction other
+  // than those of `ignored_gxids`.
   void run_when_settled(const Requester& requester, ShardReplica replica,
-                        absl::FunctionRef<void()> action);
+                        absl::FunctionRef<void()> action, std::span<const Gxid> ignored_gxids = {});
   // With `is_last_round`, waits until the replica has no prepared transaction.
   ReplicaImage export_replica(const Requester& requester, ShardReplica replica, bool is_last_round);
   // Installs the replicas, if there are any, and sends the reply.

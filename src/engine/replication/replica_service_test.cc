@@ -82,6 +82,14 @@ TEST_F(ReplicaServiceTest, DelayedOrdersLeaveAReaddedReplicaAlone) {
   EXPECT_TRUE(is_read_refused(follower));
 }
 
+TEST_F(ReplicaServiceTest, CopyFailsIfAnotherJobHasUsedItsReplicaId) {
+  copy_replica(spare, 2);
+  insert_and_commit({{1, 0}});
+  EXPECT_EQ(get_sqlstate([&] { copy_replica(spare, 2); }), sqlstate::kSerializationFailure);
+  copy_replica(spare, 3);
+  expect_same_rows(spare, take_snapshot());
+}
+
 TEST_F(ReplicaServiceTest, OrderOfAnEarlierConnectionInstallsNothing) {
   is_delaying_messages = true;
   follower.send_request(CopyReplica{.replica = {0, 2}, .source = {0, 1}, .is_last_round = true});

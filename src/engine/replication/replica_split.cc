@@ -77,9 +77,11 @@ SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
     for (Vector& column : part.batch.columns) column = flatten_vector(column);
     // The parts keep the dead rows, on which replicas may disagree. All replicas that divide the
     // same source file by the same rule therefore write parts with the same rows.
-    const std::string content_key = hash_to_content_key(fmt::format(
-        "{} {} {} {} {} {}", get_content_key(source), parts[0].replica.shard_id, parts.size(),
-        parts[index].buckets.begin, parts[index].buckets.end, design.distribution_columns.size()));
+    // A segment without a file can have the same key in another table, which has another rule.
+    const std::string content_key = hash_to_content_key(
+        fmt::format("{} {} {} {} {} {} {}", get_content_key(source), storage_id,
+                    parts[0].replica.shard_id, parts.size(), parts[index].buckets.begin,
+                    parts[index].buckets.end, design.distribution_columns.size()));
     results[index] = {builder.build_segment(storage_id, part, design, content_key),
                       PositionSet(positions[index].size(), positions[index].data())};
   }
@@ -167,6 +169,21 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
     }
   }
   return result;
+}
+
+ReplicaImage extract_recovered_image(ReplicaImage source, const RecoverReplica& request,
+                                     const SegmentBuilder& builder, SegmentPartCache cache) {
+  const std::vector<SplitReplica>& splits = request.splits;
+  for (size_t index = 0; index < splits.size(); ++index) {
+    const ShardId part_id =
+        (index + 1 < splits.size() ? splits[index + 1].source : request.replica).shard_id;
+    const std::vector<SplitPart>& parts = splits[index].parts;
+    const auto part = std::ranges::find(
+        parts, part_id, [](const SplitPart& each) { return each.replica.shard_id; });
+    SplitImages result = split_image(source, splits[index], builder, cache, [](uint64_t) {});
+    source = std::move(result.images.at(part - parts.begin()));
+  }
+  return source;
 }
 
 UpgradedImages upgrade_image(ReplicaImage source, std::span<const StorageDistribution> storages) {

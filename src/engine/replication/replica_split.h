@@ -39,6 +39,11 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
                         const SegmentBuilder& builder, SegmentPartCache cache,
                         absl::FunctionRef<void(uint64_t)> before_rewrite);
 
+// Repeats request.splits on the image of their source, and returns the part that is the recovered
+// shard. Throws Error.
+ReplicaImage extract_recovered_image(ReplicaImage source, const RecoverReplica& request,
+                                     const SegmentBuilder& builder, SegmentPartCache cache);
+
 // Returns the stamps of the rows at `positions`, renumbered from 0.
 RowVersions select_versions(const RowVersions& source, uint32_t source_row_count,
                             const PositionSet& positions);

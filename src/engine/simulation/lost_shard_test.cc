@@ -41,23 +41,9 @@ class LostShardSimulation : public Simulation {
   }
 
  private:
-  void run_steps(size_t step_count) {
-    for (size_t step = 0; step < step_count && !testing::Test::HasFailure(); ++step) run_step();
-  }
-
   void replace_by_empty_disk(NodeIndex index) {
     cluster_.nodes[index].spare_disk = {};
     swap_disks(index);
-  }
-
-  void run_round() {
-    for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) {
-      get_primary().connect_node(index);
-      run_controllers(index);
-      publish_snapshots(index);
-      while (network_.deliver_message()) continue;
-      cluster_.nodes[index].flush();
-    }
   }
 
   void accept_losses() {

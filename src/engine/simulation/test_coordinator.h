@@ -19,6 +19,10 @@ struct SimulatedCluster {
   size_t recovery_count = 0;
   // No coordinator can connect to this node.
   std::optional<NodeIndex> stopped_node;
+  // The replicas with a file that no copy can repair, and whether their nodes have noticed that.
+  std::map<std::pair<NodeIndex, ShardReplica>, bool> damaged_replicas;
+  // The outcomes of the earlier transactions are forgotten.
+  Gxid oldest_known_gxid = kInvalidGxid;
   // Sends the outcome of a transaction to a node, unless it is still running.
   std::function<void(NodeIndex, Gxid)> send_outcome;
 };
@@ -124,6 +128,8 @@ class SimulatedCoordinator final : public ControlEnvironment {
     exclusive_locks.erase({kind, shard_id});
   }
   ControlTime get_transaction_duration() override { return {}; }
+  bool is_outcome_forgotten(Gxid gxid) override { return gxid < cluster_.oldest_known_gxid; }
+  Gxid try_assign_fence_gxid() override { return 1; }
   void log_event(const std::string& /*message*/) override {}
 
   ShardMap map;
@@ -141,6 +147,18 @@ class SimulatedCoordinator final : public ControlEnvironment {
   };
 
   NodeProcess& get_process(NodeIndex node_index) { return *cluster_.nodes[node_index].process; }
+
+  // Returns whether the replica is damaged, which its node then knows.
+  bool detect_damage(NodeIndex node_index, ShardReplica replica) {
+    const auto entry = cluster_.damaged_replicas.find({node_index, replica});
+    if (entry == cluster_.damaged_replicas.end()) return false;
+    return entry->second = true;
+  }
+
+  static SharedSegmentParts make_parts_without_cache(
+      const std::string& /*key*/, absl::FunctionRef<SharedSegmentParts()> make_parts) {
+    return make_parts();
+  }
 
   bool try_store_layout(const ClusterLayout& layout) {
     if (is_superseded) return false;
@@ -181,6 +199,10 @@ class SimulatedCoordinator final : public ControlEnvironment {
   }
 
   void serve_order(Order order, const CopyReplica& copy) {
+    if (detect_damage(copy.source.node_index, {copy.replica.shard_id, copy.source.replica_id})) {
+      if (!copy.keeps_damaged_files) throw Error(sqlstate::kDataCorrupted, "the source is damaged");
+      cluster_.damaged_replicas[{order.node_index, copy.replica}] = true;
+    }
     if (!copy.is_last_round) return answer_order(order, ReplicaBuildReply{});
     export_settled_replica(
         order, copy.source.node_index, {copy.replica.shard_id, copy.source.replica_id},
@@ -203,10 +225,9 @@ class SimulatedCoordinator final : public ControlEnvironment {
     export_settled_replica(
         order, order.node_index, split.source, [=, this](const ReplicaImage& image) {
           NodeProcess& process = get_process(order.node_index);
-          const SplitImages result = split_image(
-              image, split, process.builder,
-              [](const std::string& /*key*/, const auto& make_parts) { return make_parts(); },
-              [](uint64_t /*byte_count*/) {});
+          const SplitImages result =
+              split_image(image, split, process.builder, make_parts_without_cache,
+                          [](uint64_t /*byte_count*/) {});
           for (size_t index = 0; index < result.images.size(); ++index) {
             process.store.install_replica(split.parts[index].replica, result.images[index]);
           }
@@ -215,14 +236,26 @@ class SimulatedCoordinator final : public ControlEnvironment {
   }
 
   void serve_order(Order order, const RecoverReplica& request) {
-    NodeStore& store = get_process(order.node_index).store;
-    const std::vector<Gxid> gxids =
-        store.find_prepared_writers({request.replica.shard_id, request.source_replica_id});
-    for (const Gxid gxid : gxids) cluster_.send_outcome(order.node_index, gxid);
-    if (!gxids.empty()) throw Error(sqlstate::kConnectionFailure, "timed out");
-    store.recover_replica(request.replica, request.source_replica_id);
-    ++cluster_.recovery_count;
-    answer_order(order, ReplicaBuildReply{});
+    if (request.is_preparation && request.verifies_files &&
+        detect_damage(order.node_index, request.get_source()))
+      throw Error(sqlstate::kDataCorrupted, "the source is damaged");
+    if (cluster_.damaged_replicas.contains({order.node_index, request.get_source()}))
+      cluster_.damaged_replicas.try_emplace({order.node_index, request.replica}, false);
+    if (request.is_preparation) return answer_order(order, ReplicaBuildReply{});
+    NodeProcess& process = get_process(order.node_index);
+    for (const Gxid gxid : process.store.find_prepared_writers(request.get_source())) {
+      if (std::ranges::count(request.forgotten_gxids, gxid) > 0) continue;
+      cluster_.send_outcome(order.node_index, gxid);
+      throw Error(sqlstate::kConnectionFailure, "timed out");
+    }
+    const ReplicaImage image =
+        extract_recovered_image(process.store.export_recovery_source(request.get_source()), request,
+                                process.builder, make_parts_without_cache);
+    run_step(order, [=, this] {
+      get_process(order.node_index).store.install_replica(request.replica, image);
+      ++cluster_.recovery_count;
+      answer_order(order, ReplicaBuildReply{});
+    });
   }
 
   void serve_order(Order order, const DropReplica& drop) {
@@ -232,8 +265,14 @@ class SimulatedCoordinator final : public ControlEnvironment {
 
   void serve_order(Order order, const ListReplicas& /*request*/) {
     ListReplicasReply reply{.free_disk_bytes = UINT32_MAX};
-    for (const ReplicaRecord& record : get_process(order.node_index).store.list_replicas()) {
-      reply.replicas.push_back({record.replica, record.is_complete});
+    const NodeStore& store = get_process(order.node_index).store;
+    for (const ReplicaRecord& record : store.list_replicas()) {
+      const auto damage = cluster_.damaged_replicas.find({order.node_index, record.replica});
+      reply.replicas.push_back(
+          {.replica = record.replica,
+           .is_complete = record.is_complete,
+           .is_damaged = damage != cluster_.damaged_replicas.end() && damage->second,
+           .prepared_gxids = store.find_prepared_writers(record.replica)});
     }
     answer_order(order, reply);
   }

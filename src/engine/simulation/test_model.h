@@ -69,7 +69,7 @@ class SimulationModel {
   }
 
   void send_outcome(NodeIndex node_index, Gxid gxid) {
-    if (!take_snapshot().is_finished(gxid)) return;
+    if (!take_snapshot().is_finished(gxid) || gxid < cluster_.oldest_known_gxid) return;
     const Action settle = get_primary().bind_to_connection(node_index, [=, this] {
       get_store(node_index).settle(gxid, committed_.contains(gxid));
       get_process(node_index).commits.erase(gxid);

@@ -40,6 +40,7 @@ class Simulation : protected SimulatedTransactions {
     cluster_.layout =
         seed % 4 == 0 ? make_unsplit_layout()
                       : make_initial_layout(std::vector<AllocationNode>(kSimulatedNodeCount), 2);
+    cluster_.layout.cluster_version = kVerifiedRecoveryVersion;
     cluster_.send_outcome = [this](NodeIndex index, Gxid gxid) { send_outcome(index, gxid); };
     committed_[kFirstGxid - 1] = {};
     for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) create_node(index);
@@ -107,6 +108,20 @@ class Simulation : protected SimulatedTransactions {
     get_store(index).prepare(context, 1);
     cluster_.nodes[index].flush();
     cluster_.vote_numbers[index] = get_store(index).get_participant().get_vote_number();
+  }
+
+  void run_steps(size_t step_count) {
+    for (size_t step = 0; step < step_count && !testing::Test::HasFailure(); ++step) run_step();
+  }
+
+  void run_round() {
+    for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) {
+      get_primary().connect_node(index);
+      run_controllers(index);
+      publish_snapshots(index);
+      while (network_.deliver_message()) continue;
+      cluster_.nodes[index].flush();
+    }
   }
 
   // Faults.

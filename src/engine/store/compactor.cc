@@ -20,6 +20,8 @@ constexpr size_t kPeriodicMinInputCount = 4;
 constexpr int kLargeMergePauseFactor = 2;
 // A node without a new query or change for this long counts as idle.
 constexpr auto kIdleDuration = std::chrono::seconds(5);
+constexpr auto kMaxCleanupLockDuration = std::chrono::milliseconds(2);
+constexpr auto kCleanupPause = std::chrono::microseconds(200);
 
 void log_failure(std::string_view action) {
   write_log(fmt::format("{} failed: {}", action, describe_current_exception().message));
@@ -136,8 +138,17 @@ std::vector<TableId> Compactor::list_tables(std::span<const StorageId> storage_i
 void Compactor::clean_up() {
   hit_fault_point("cleanup_before_removal");
   {
-    const NodeStore::Lock lock = store_.acquire_lock();
-    store_.clean_up();
+    const MutexLock cleanup_lock(cleanup_mutex_);
+    NodeStore::Lock lock = store_.acquire_lock();
+    Clock::time_point lock_time = Clock::now();
+    store_.clean_up([&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+      if (Clock::now() < lock_time + kMaxCleanupLockDuration) return;
+      lock.unlock();
+      // The mutex is not fair, so a waiter would not get it without the pause.
+      std::this_thread::sleep_for(kCleanupPause);
+      lock.lock();
+      lock_time = Clock::now();
+    });
   }
   hit_fault_point("cleanup_after_removal");
 }

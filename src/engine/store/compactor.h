@@ -52,6 +52,8 @@ class Compactor {
   const SegmentBuilder& builder_;
   const uint64_t max_merge_bytes_;
   const std::function<bool(ShardId)> may_run_large_merges_;
+  // Held for a whole cleanup, and taken before the store's lock.
+  Mutex cleanup_mutex_;
   std::atomic<uint64_t> change_count_ = 0;
   std::atomic<Clock::time_point> last_request_time_;
   std::atomic<bool> is_small_merge_queued_ = false;

@@ -74,7 +74,8 @@ class DefinitionWriter {
   absl::flat_hash_map<ColumnId, ColumnId> new_ids_;
 };
 
-// Row ids name immutable row versions, and are the same on all replicas of a shard.
+// Row ids name immutable row versions, and are the same on all replicas of a shard. After a fence
+// they can name other rows, so the definition of a key with a fingerprint includes the fence.
 uint64_t hash_row_ids(const ShardSnapshot& shard) {
   uint64_t sum = 0;
   shard.segments.visit_all_segments([&](const VisibleSegment& visible, BoundsList) {
@@ -168,7 +169,8 @@ JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, 
   DefinitionWriter writer(key.definition);
   key.content_id = find_fingerprint(*writer.write_subtree(build_node), environment);
   writer.write_column(column_id);
-  ByteWriter(key.definition).write(std::tie(are_keys_partitioned, environment.settings));
+  ByteWriter(key.definition)
+      .write(std::tie(are_keys_partitioned, environment.settings, environment.fence_gxid));
   return key;
 }
 
@@ -178,7 +180,7 @@ JoinTableCache::Key JoinTableCache::make_broadcast_key(const PlanNode& build_nod
   Key key{.definition = "broadcast"};
   DefinitionWriter writer(key.definition);
   key.content_id = find_fingerprint(*writer.write_subtree(build_node), environment);
-  ByteWriter(key.definition).write(layout.build);
+  ByteWriter(key.definition).write(std::tie(layout.build, environment.fence_gxid));
   for (const ColumnId column_id : layout.build_columns) writer.write_column(column_id);
   return key;
 }

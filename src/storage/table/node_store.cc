@@ -266,18 +266,25 @@ void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
   write_node_record();
 }
 
-void NodeStore::clean_up() {
-  VisibilityClassifier classifier(coverage_);
-  for (auto entry = tables_.begin(); entry != tables_.end();) {
-    auto& [table_id, table] = *entry++;
-    if (!has_replica(table_id.replica)) continue;
-    if (table.is_expired(classifier)) {
+void NodeStore::clean_up(absl::FunctionRef<void()> allow_other_work) {
+  // The coverage only shrinks, so this copy protects all that the later ones do.
+  const LiveSnapshots coverage = coverage_;
+  const Gxid first_reclassified_gxid = std::exchange(first_reclassified_gxid_, UINT64_MAX);
+  VisibilityClassifier classifier(coverage);
+  for (const TableId table_id : list_table_ids()) {
+    Table* table = find_table(table_id);
+    if (table == nullptr) continue;
+    if (table->is_expired(classifier)) {
       erase_table(table_id);
-    } else {
-      table.clean_up(classifier, first_reclassified_gxid_);
+      continue;
+    }
+    for (const SegmentId segment_id : table->list_cleanup_candidates(first_reclassified_gxid)) {
+      table->clean_up_segment(segment_id, classifier);
+      allow_other_work();
+      table = find_table(table_id);
+      if (table == nullptr) break;
     }
   }
-  first_reclassified_gxid_ = UINT64_MAX;
 }
 
 void NodeStore::note_key_searches(TableId table_id, std::span<const ColumnSchema> columns,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -75,9 +77,9 @@ class ABSL_LOCKABLE NodeStore {
   // Creates the replica in place of the shard's replica with a lower id, and raises the vote
   // number. Does nothing if the node has the replica. Throws if it has one with a higher id.
   void install_replica(ShardReplica replica, ReplicaImage image) MPP_REQUIRES(this);
-  // As install_replica(), with the committed changes of the node's own replica `source_id`, which
-  // may be incomplete. `source_id` is 0 if the node has none. Throws if the node has another one.
-  void recover_replica(ShardReplica replica, ReplicaId source_id) MPP_REQUIRES(this);
+  // As export_replica(), but the replica may be incomplete. The id 0 stands for an absent replica,
+  // whose image is empty. Throws if the node has another replica of the shard.
+  [[nodiscard]] ReplicaImage export_recovery_source(ShardReplica source) MPP_REQUIRES(this);
   // Removes the shard's replica unless its id exceeds replica.replica_id.
   void drop_replica(ShardReplica replica) MPP_REQUIRES(this);
   // Makes all replicas incomplete. Their records and files remain.
@@ -123,8 +125,10 @@ class ABSL_LOCKABLE NodeStore {
 
   // Background work.
 
-  // Runs Table::clean_up for the tables of all complete replicas, and removes the expired ones.
-  void clean_up() MPP_REQUIRES(this);
+  // Cleans up the tables of all complete replicas, and removes the expired ones. Calls
+  // `allow_other_work` after each segment, which may release the lock for a while. Two calls must
+  // not overlap.
+  void clean_up(absl::FunctionRef<void()> allow_other_work = [] {}) MPP_REQUIRES(this);
   // `handler` is called under the lock when Table::note_key_searches() returns true.
   void set_key_directory_handler(std::function<void(TableId, std::vector<ColumnSchema>)> handler)
       MPP_REQUIRES(this) {

@@ -104,15 +104,15 @@ void NodeStore::install_replica(ShardReplica replica, ReplicaImage image) {
   raise_vote_number(participant_.get_vote_number() + 1);
 }
 
-void NodeStore::recover_replica(ShardReplica replica, ReplicaId source_id) {
-  const auto held = replicas_.find(replica.shard_id);
+ReplicaImage NodeStore::export_recovery_source(ShardReplica source) {
+  const auto held = replicas_.find(source.shard_id);
   const ReplicaId held_id = held == replicas_.end() ? 0 : held->second.record.replica.replica_id;
-  if (held_id != source_id) {
+  if (held_id != source.replica_id) {
     throw_error(sqlstate::kSerializationFailure,
-                "the replica of shard {} on this node has the id {}, not {}", replica.shard_id,
-                held_id, source_id);
+                "the replica of shard {} on this node has the id {}, not {}", source.shard_id,
+                held_id, source.replica_id);
   }
-  install_replica(replica, export_tables({replica.shard_id, source_id}));
+  return export_tables(source);
 }
 
 void NodeStore::drop_replica(ShardReplica replica) {

@@ -12,6 +12,7 @@ namespace mpp {
 namespace {
 
 using ClassId = VisibilityClassifier::ClassId;
+using ClassStamp = std::pair<ClassId, Gxid>;
 
 PositionSet translate_positions(const PositionSet& positions, PositionMap map) {
   PositionSet result;
@@ -94,9 +95,8 @@ std::vector<Label> find_labels(const Sets& sets, std::span<const uint32_t> posit
 }
 
 // Replaces the stamps of each class by the lowest of them. Returns the classes other than the
-// frozen one, each with its stamp.
-std::vector<std::pair<ClassId, Gxid>> merge_stamps(StampedPositions& stamps,
-                                                   VisibilityClassifier& classifier) {
+// frozen one in ascending order, each with its stamp.
+std::vector<ClassStamp> merge_stamps(StampedPositions& stamps, VisibilityClassifier& classifier) {
   absl::btree_map<ClassId, std::pair<Gxid, PositionSet>> classes;
   for (auto stamp = stamps.upper_bound(kFrozenGxid);
        stamp != stamps.end() && stamp->first < classifier.get_floor().xmax;) {
@@ -112,7 +112,7 @@ std::vector<std::pair<ClassId, Gxid>> merge_stamps(StampedPositions& stamps,
     }
     stamp = stamps.erase(stamp);
   }
-  std::vector<std::pair<ClassId, Gxid>> class_stamps;
+  std::vector<ClassStamp> class_stamps;
   for (auto& [class_id, merged] : classes) {
     if (class_id == VisibilityClassifier::kFrozenClass) {
       stamps[kFrozenGxid] |= merged.second;
@@ -244,14 +244,15 @@ bool RowVersions::clean_up(VisibilityClassifier& classifier) {
   const auto creators = merge_stamps(insertions_, classifier);
   insertions_.erase(kFrozenGxid);
   PositionSet dead;
-  for (const auto& [deleter_class, deleter] : merge_stamps(deletions_, classifier)) {
+  // Every snapshot that sees the deleter of a row sees its creator, so the row is dead only if the
+  // two are in one class.
+  for (const auto& [class_id, deleter] : merge_stamps(deletions_, classifier)) {
+    const auto creator = std::ranges::lower_bound(creators, class_id, {}, &ClassStamp::first);
+    if (creator == creators.end() || creator->first != class_id) continue;
     PositionSet& deleted = deletions_[deleter];
-    for (const auto& [creator_class, creator] : creators) {
-      if (classifier.is_version_needed(creator_class, deleter_class)) continue;
-      const PositionSet& inserted = insertions_[creator];
-      if (inserted.intersect(deleted)) dead |= inserted & deleted;
-    }
-    deleted -= dead;
+    const PositionSet unseen = insertions_[creator->second] & deleted;
+    dead |= unseen;
+    deleted -= unseen;
     if (deleted.isEmpty()) deletions_.erase(deleter);
   }
   if (dead.isEmpty()) return false;

@@ -217,22 +217,18 @@ void Table::abort(Gxid gxid) {
   locks_.release_locks(gxid);
 }
 
-void Table::clean_up(VisibilityClassifier& classifier, Gxid first_reclassified_gxid) {
-  bool has_record_changed = false;
-  for (const SegmentId segment_id : catalog_.list_cleanup_candidates(first_reclassified_gxid)) {
-    TableSegment& segment = segments_.at(segment_id);
-    if (segment.versions.get_owner() != kInvalidGxid) continue;
-    if (segment.versions.clean_up(classifier)) {
-      record_.removed_move_horizon = classifier.get_floor().xmax;
-      has_record_changed = true;
-    }
-    catalog_.finish_cleanup(segment_id, segment.versions, classifier.get_floor());
-    if (segment.versions.get_dead_count() == segment.stored->metadata.row_count) {
-      remove_segment(segment_id);
-      has_record_changed = true;
-    }
-  }
-  if (has_record_changed) write_table_record();
+void Table::clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier) {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end() || entry->second.versions.get_owner() != kInvalidGxid) return;
+  TableSegment& segment = entry->second;
+  const bool has_removed_move = segment.versions.clean_up(classifier);
+  if (has_removed_move)
+    record_.removed_move_horizon =
+        std::max(record_.removed_move_horizon, classifier.get_floor().xmax);
+  catalog_.finish_cleanup(segment_id, segment.versions, classifier.get_floor());
+  const bool is_dead = segment.versions.get_dead_count() == segment.stored->metadata.row_count;
+  if (is_dead) remove_segment(segment_id);
+  if (has_removed_move || is_dead) write_table_record();
 }
 
 bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {

@@ -89,9 +89,13 @@ class Table {
   void commit(Gxid gxid);
   void abort(Gxid gxid);
 
-  // Finds the versions that no covered snapshot sees, and removes segments that have no others.
-  // See find_first_reclassified_gxid() for `first_reclassified_gxid`.
-  void clean_up(VisibilityClassifier& classifier, Gxid first_reclassified_gxid);
+  // Returns the segments that a cleanup can change. See find_first_reclassified_gxid().
+  std::vector<SegmentId> list_cleanup_candidates(Gxid first_reclassified_gxid) {
+    return catalog_.list_cleanup_candidates(first_reclassified_gxid);
+  }
+  // Finds the versions that no covered snapshot sees, and removes the segment if it has no others.
+  // Does nothing if the segment is gone.
+  void clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier);
   // Replaces the inputs of all outputs, with the marks that they have now. Returns false, with
   // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);

@@ -7,6 +7,7 @@
 #include "coordinator/cluster/shared/commit_pause.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -246,6 +247,17 @@ bool ShardControl::try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool i
 
 void ShardControl::release_lock(ShardLockKind kind, ShardId shard_id) {
   release_exclusive_shard_lock(kind, shard_id);
+}
+
+bool ShardControl::is_outcome_forgotten(Gxid gxid) {
+  return find_outcome(gxid) == Outcome::kUnknown;
+}
+
+Gxid ShardControl::try_assign_fence_gxid() {
+  call_postgres([] { StartTransactionCommand(); });
+  const Gxid gxid = try_assign_durable_gxid();
+  call_postgres([] { CommitTransactionCommand(); });
+  return gxid;
 }
 
 void ShardControl::log_event(const std::string& message) { write_log(message); }

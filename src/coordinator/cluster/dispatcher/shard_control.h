@@ -26,6 +26,8 @@ class ShardControl final : private ControlEnvironment {
   bool try_acquire_lock(ShardLockKind kind, ShardId shard_id, bool is_deferrable) override;
   void release_lock(ShardLockKind kind, ShardId shard_id) override;
   ControlTime get_transaction_duration() override { return get_recent_lock_duration(); }
+  bool is_outcome_forgotten(Gxid gxid) override;
+  Gxid try_assign_fence_gxid() override;
   void log_event(const std::string& message) override;
 
   void apply_session_requests();

@@ -33,9 +33,10 @@ int32_t get_shard_number(ShardId shard_id) {
   return shard_id == kReplicatedShardId ? -1 : shard_id;
 }
 
-std::string get_source_name(RecoverySource source) {
+std::string get_source_name(const LostShard& lost) {
   constexpr const char* kNames[] = {"none", "old disk", "stale replica", "current replica"};
-  return kNames[static_cast<int>(source)];
+  return fmt::format("{}{}", lost.is_damaged ? "damaged " : "",
+                     kNames[static_cast<int>(lost.source)]);
 }
 
 // The messages in ControlState allow one writer. commit_pause.cc uses the subobject 0.
@@ -97,7 +98,7 @@ void write_lost_shards(RowWriter write_row) {
   for (const LostShard& lost : summary.lost_shards) {
     write_row({make_integer(get_shard_number(lost.shard_id)),
                make_text(kStateNames[static_cast<int>(lost.state)]),
-               make_node_name(lost.node_index), make_text(get_source_name(lost.source)),
+               make_node_name(lost.node_index), make_text(get_source_name(lost)),
                make_timestamp(lost.stale_since), make_node_list(lost.down_nodes),
                make_node_list(lost.alternative_nodes)});
   }
@@ -108,7 +109,7 @@ void accept_data_loss(int32_t shard_number, std::string_view node_name, std::str
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   ControlSummary summary = state.summary.read_value();
   for (LostShard& lost : summary.lost_shards) {
-    if (get_shard_number(lost.shard_id) != shard_number || get_source_name(lost.source) != source)
+    if (get_shard_number(lost.shard_id) != shard_number || get_source_name(lost) != source)
       continue;
     lost.node_index = std::ranges::find(nodes, node_name, &ClusterNode::name) - nodes.begin();
     state.accepted_loss.write_value(lost);

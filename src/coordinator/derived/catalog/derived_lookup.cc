@@ -7,6 +7,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/data_loss.h"
 #include "coordinator/derived/catalog/copy_definition.h"
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
@@ -153,6 +154,7 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
   }
   if (!table.has_trusted_rows) return UnusableReason{"built before the upgrade from 0.3.0", true};
   if (has_damaged_file(table.storage_oid)) return UnusableReason{"its file is damaged", true};
+  if (precedes_data_loss(table.base)) return UnusableReason{"a data loss was accepted", true};
   const OpenRelation storage(table.storage_oid, NoLock);
   if (!is_storage_visible(describe_table(storage.get())->schema.storage_id, reader))
     return UnusableReason{"rewritten after the snapshot"};
