@@ -1,8 +1,11 @@
 """A dump restores every state of a copy, an incremental view and a placement that DDL can reach."""
 
+import contextlib
 import itertools
+import random
 
 import pytest
+from psycopg import errors
 
 from harness.derived_storage import check_no_orphans, is_valid
 
@@ -23,6 +26,19 @@ VIEW = f"""
 PLACEMENT_QUERY = """
     SELECT table_name::text, placement, distributed_by, order_by FROM mpp.tables
     WHERE table_name::text !~ '^pg_mpp_derived' ORDER BY 1"""
+STORAGE_MODES = ("UNLOGGED", "LOGGED", "ACCESS METHOD heap", "ACCESS METHOD mpp")
+RANDOM_CHANGES = [
+    *(f"ALTER TABLE {name} SET {mode}" for name in ("sales_1", "stores") for mode in STORAGE_MODES),
+    "CREATE TABLE IF NOT EXISTS kiosks () INHERITS (stores)",
+    "CREATE TABLE IF NOT EXISTS sales_2 PARTITION OF sales FOR VALUES IN (2) USING heap",
+    "GRANT SELECT ON sales, stores TO analyst; ALTER TABLE totals OWNER TO analyst",
+    "ALTER TABLE stores SET (mpp.replicated)",
+    "ALTER TABLE stores ADD UNIQUE (region, id)",
+    "ALTER TABLE stores DROP CONSTRAINT IF EXISTS stores_pkey",
+    "ALTER TABLE sales DROP CONSTRAINT IF EXISTS sales_pkey",
+    "ALTER TABLE sales ADD UNIQUE (amount, month, id)",
+    "ALTER TABLE stores ENABLE ROW LEVEL SECURITY, OWNER TO analyst",
+]
 database_numbers = itertools.count()
 
 
@@ -82,6 +98,20 @@ def test_unusable_view_is_restored(cluster, tmp_path, change, reversal):
     check_view(target, 200)
     target.execute("DROP TABLE sales, stores CASCADE")
     check_no_orphans(target)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_state_after_random_changes_is_restored(cluster, tmp_path, seed):
+    source = create_database(cluster)
+    source.execute(SCHEMA)
+    source.execute(VIEW)
+    for change in random.Random(seed).choices(RANDOM_CHANGES, k=6):
+        with contextlib.suppress(errors.FeatureNotSupported, errors.WrongObjectType):
+            source.execute(change)
+    target = restore_dump(cluster, source, tmp_path)
+    query = "SELECT name::text FROM mpp.incremental_views ORDER BY 1"
+    assert target.execute(query).fetchall() == source.execute(query).fetchall()
+    check_view(target, 100)
 
 
 def test_view_with_an_unsupported_query_is_restored(cluster):

@@ -144,7 +144,9 @@ def test_database_works_before_its_extension_is_updated(previous):
     session.execute("SELECT mpp.create_snapshot('close')")
     session.execute("DROP TABLE shipments CASCADE")
     session.execute("SELECT mpp.clone_table('shipments', 'shipments', 'close')")
-    session.execute("ALTER EXTENSION pg_mpp UPDATE")
+    with previous.connect(dbname="closed", autocommit=False) as reader:
+        reader.execute("SELECT FROM mpp.derived_table_states")
+        session.execute("SET lock_timeout = '60s'; ALTER EXTENSION pg_mpp UPDATE")
     assert session.execute(MAXIMUM_QUERIES[0]).fetchall() == [("2025-05-05",)]
 
 

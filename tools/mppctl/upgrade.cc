@@ -81,16 +81,25 @@ constexpr char kSequenceRepairStatement[] = R"(
     END LOOP;
   END $$)";
 
-// Repeats the statement while the nodes or the standby may still be connecting.
+bool is_repairable_by_waiting(std::string_view message) {
+  return !absl::StrContains(message, kPermanentConversionFailure);
+}
+
+bool is_lock_conflict(std::string_view message) {
+  return absl::StrContains(message, "deadlock detected") ||
+         absl::StrContains(message, "tuple concurrently");
+}
+
+// By default, repeats the statement while the nodes or the standby may still be connecting.
 void execute_until_deadline(Connection& connection, const char* statement,
-                            Clock::time_point deadline) {
+                            Clock::time_point deadline,
+                            bool (*is_transient)(std::string_view) = is_repairable_by_waiting) {
   const auto try_execute = [&] {
     try {
       connection.execute_statement(statement);
       return true;
     } catch (const std::runtime_error& error) {
-      if (Clock::now() >= deadline || absl::StrContains(error.what(), kPermanentConversionFailure))
-        throw;
+      if (Clock::now() >= deadline || !is_transient(error.what())) throw;
       return false;
     }
   };
@@ -110,7 +119,8 @@ void update_extension(Connection& connection, Clock::time_point deadline,
       "transactions may hold locks (' || string_agg(gid, ', ') || ')', '') "
       "FROM pg_prepared_xacts WHERE database = current_database()");
   try {
-    connection.execute_statement(statement.c_str());
+    // Clients and the view builder already run.
+    execute_until_deadline(connection, statement.c_str(), deadline, is_lock_conflict);
     execute_until_deadline(connection, repair_statement, deadline);
   } catch (const std::runtime_error& error) {
     throw_error("could not update the extension {}: {}", context, error.what());

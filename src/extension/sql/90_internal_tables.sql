@@ -17,7 +17,9 @@ BEGIN
         EXECUTE format($statements$
             CREATE TRIGGER refuse_write BEFORE INSERT OR UPDATE OR DELETE ON %1$s
                 FOR EACH ROW EXECUTE FUNCTION mpp.refuse_internal_write();
-            ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, ENABLE ALWAYS TRIGGER refuse_write
+            ALTER TABLE %1$s ENABLE ALWAYS TRIGGER refuse_write
             $statements$, table_name);
+        -- ALTER TABLE would wait for each transaction that has considered a copy or a view.
+        UPDATE pg_class SET relrowsecurity = true WHERE oid = table_name::regclass;
     END LOOP;
 END $$;

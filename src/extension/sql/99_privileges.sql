@@ -1,6 +1,6 @@
 
 -- Gives the extension's objects the same privileges in every database, whatever ALTER DEFAULT
--- PRIVILEGES did at their creation. This file also ends each update script. It keeps the users' own
+-- PRIVILEGES did at their creation. The update scripts run it too. It keeps the users' own
 -- grants and revocations, except on the internal tables and the schema of the storage tables.
 --
 -- Apart from the owner, only PUBLIC has a privilege: USAGE on the schema mpp, SELECT on each view,
@@ -28,7 +28,7 @@ BEGIN
       SELECT tableoid, oid, 'SCHEMA', nspowner, acldefault('n', nspowner), nspacl,
              CASE nspname WHEN 'mpp' THEN 'USAGE' END, nspname <> 'mpp', NULL
       FROM pg_namespace)
-    SELECT objects.classoid, objects.objoid, default_items,
+    SELECT objects.classoid, objects.objoid, default_items, is_internal,
            format('%s %s', kind, (pg_identify_object(classid, objid, 0)).identity) AS target,
            -- What the scripts and the default privileges have left. A function without an entry has
            -- that still if its row is the one that the same command wrote as its membership.
@@ -59,12 +59,13 @@ BEGIN
     LOOP
       EXECUTE statement;
     END LOOP;
+    IF member.is_internal THEN EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', member.target); END IF;
     -- Those statements record the users' own grants as initial, and pg_dump would omit them.
     UPDATE pg_init_privs SET initprivs = member.expected_items
     WHERE (classoid, objoid, objsubid) = (member.classoid, member.objoid, 0);
     DELETE FROM pg_init_privs
     WHERE (classoid, objoid, objsubid) = (member.classoid, member.objoid, 0)
-      AND initprivs @> member.default_items AND initprivs <@ member.default_items;
+      AND NOT member.is_internal AND initprivs @> member.default_items AND initprivs <@ member.default_items;
     DELETE FROM pg_shdepend USING pg_database
     WHERE dbid = pg_database.oid AND datname = current_database() AND deptype = 'i'
       AND (classid, objid, objsubid) = (member.classoid, member.objoid, 0)

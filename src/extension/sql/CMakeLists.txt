@@ -13,16 +13,18 @@ concatenate_files(${script} ${fragments})
 # PostgreSQL chains the update scripts.
 macro(add_update_script from to)
   set(update_script ${extension_directory}/pg_mpp--${from}--${to}.sql)
-  concatenate_files(${update_script} update_from_${from}.sql ${ARGN})
+  concatenate_files(${update_script} ${ARGN})
   list(APPEND update_scripts ${update_script})
 endmacro()
-add_update_script(0.1.0 0.2.0)
-add_update_script(0.2.0 0.2.1 99_privileges.sql)
+add_update_script(0.1.0 0.2.0 update_from_0.1.0.sql)
+add_update_script(0.2.0 0.2.1 update_from_0.2.0.sql 99_privileges.sql)
 # The files numbered 40 to 89 create only objects that 0.2.1 lacks, and those from 90 on follow 0.3.0.
 file(GLOB fragments_of_0_3_0 CONFIGURE_DEPENDS [4-8][0-9]_*.sql)
 file(GLOB new_fragments CONFIGURE_DEPENDS 9[0-9]_*.sql)
-add_update_script(0.2.1 ${PROJECT_VERSION} ${fragments_of_0_3_0} update_from_0.3.0.sql ${new_fragments})
-add_update_script(0.3.0 ${PROJECT_VERSION} ${new_fragments})
+# The privileges also come first, because a replaced function no longer shows its initial ones.
+set(update_from_0_3_0 99_privileges.sql update_from_0.3.0.sql ${new_fragments})
+add_update_script(0.2.1 ${PROJECT_VERSION} update_from_0.2.1.sql ${fragments_of_0_3_0} ${update_from_0_3_0})
+add_update_script(0.3.0 ${PROJECT_VERSION} ${update_from_0_3_0})
 add_custom_target(extension_script ALL DEPENDS ${script} ${update_scripts})
 
 install(TARGETS pg_mpp mpp_formats DESTINATION ${PG_PKGLIBDIR})

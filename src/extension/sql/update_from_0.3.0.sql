@@ -27,9 +27,12 @@ CROSS JOIN LATERAL (
 WHERE class.relkind IN ('r', 'm');
 
 -- As create_storage_table() does, since ANALYZE would run the code of these types as a superuser.
-UPDATE pg_attribute SET attstattarget = 0 FROM pg_class, pg_type
-WHERE pg_class.oid = attrelid AND relnamespace = 'pg_mpp_derived'::regnamespace AND attnum > 0
-  AND pg_type.oid = atttypid AND atttypid >= 16384 AND typtype <> 'e';
+-- A locked row belongs to a table that a build is replacing.
+UPDATE pg_attribute SET attstattarget = 0 WHERE (attrelid, attnum) IN (
+    SELECT attrelid, attnum FROM pg_attribute, pg_class, pg_type
+    WHERE pg_class.oid = attrelid AND relnamespace = 'pg_mpp_derived'::regnamespace AND attnum > 0
+      AND pg_type.oid = atttypid AND atttypid >= 16384 AND typtype <> 'e'
+    FOR UPDATE OF pg_attribute SKIP LOCKED);
 
 CREATE OR REPLACE FUNCTION mpp.clone_table(source text, target text, as_of timestamptz)
 RETURNS regclass AS 'MODULE_PATHNAME', 'mpp_clone_table_at_time' LANGUAGE C;
