@@ -122,6 +122,19 @@ def test_view_stores_no_argument_that_only_a_filter_keeps_from_failing(sales, qu
     check_advice(sales, [f"{query} ORDER BY 1"])
 
 
+@pytest.mark.parametrize(
+    ("column", "value"), [("day", "999999-12-31"), ("paid_at", "4714-11-24 12:00+00 BC")]
+)
+def test_view_truncates_no_time_beyond_the_limits(sales, column, value):
+    sales.execute(f"INSERT INTO sales (id, {column}) VALUES (0, '{value}')")
+    sales.execute(f"""SELECT date_trunc('month', {column}), sum(price) FROM sales
+        WHERE {column} >= '2020-01-01' AND {column} < '2030-01-01' GROUP BY 1""")
+    advice = list_advice(sales)
+    assert bool(advice) == (column == "day")
+    for ddl in advice.values():
+        sales.execute(ddl.encode())
+
+
 def test_identifiers_and_text_stay_quoted(sales):
     table = '"Sales""; DROP TABLE stores; --' + "ä" * 16 + '"'
     sales.execute(

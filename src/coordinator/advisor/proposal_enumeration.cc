@@ -282,8 +282,12 @@ std::vector<ViewProposal> enumerate_proposals(const Aggregation& aggregation,
   for (const TableSet& tables : list_connected_subsets(aggregation, largest_table)) {
     check_for_interrupts();
     for (const Period period : kPeriods) {
-      proposals.push_back(
-          ProposalBuilder(deparser, tables, period).build_proposal(aggregation, largest_table));
+      ViewProposal proposal =
+          ProposalBuilder(deparser, tables, period).build_proposal(aggregation, largest_table);
+      if (std::ranges::any_of(proposal.keys,
+                              std::bind_front(&SizeEstimator::may_exceed_time_limits, &sizes)))
+        continue;
+      proposals.push_back(std::move(proposal));
       if (std::ranges::all_of(proposals.back().keys, &std::string::empty, &ProposedKey::unit))
         break;
     }

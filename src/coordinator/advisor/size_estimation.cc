@@ -71,6 +71,16 @@ double SizeEstimator::query_number(const std::string& sql, double fallback) {
   return numbers.empty() ? fallback : numbers[0];
 }
 
+double SizeEstimator::query_table(Oid table_oid, const std::string& sql, double fallback) {
+  if (query_results_.contains(sql)) return query_number(sql, fallback);
+  double number = fallback;
+  try_step([&] {
+    const RestrictedRoleScope scope(OpenRelation(table_oid)->rd_rel->relowner, UserCode::kRefused);
+    number = query_number(sql, fallback);
+  });
+  return number;
+}
+
 double SizeEstimator::estimate_table_row_count(Oid table_oid) {
   const auto [entry, is_new] = row_counts_.try_emplace(table_oid, 1);
   if (!is_new) return entry->second;
@@ -86,6 +96,16 @@ double SizeEstimator::measure_table_bytes(Oid table_oid) {
     if (is_distributed_table(member.get())) byte_count += measure_table(member.get()).byte_count;
   }
   return static_cast<double>(byte_count);
+}
+
+bool SizeEstimator::may_exceed_time_limits(const ProposedKey& key) {
+  if (key.unit.empty()) return false;
+  // The bounds of the row groups answer each subquery, unless the column has such a value.
+  const std::string sql = fmt::format(
+      "SELECT (SELECT count(*) FROM {0} WHERE {1} > '-infinity' AND {1} < '4711-01-01 BC') +"
+      " (SELECT count(*) FROM {0} WHERE {1} > '294276-01-01' AND {1} < 'infinity')",
+      format_table_name(key.column.table_oid), quote_name(key.column.name));
+  return query_table(key.column.table_oid, sql, 1) > 0;
 }
 
 // A column without statistics counts as unique.
@@ -134,12 +154,7 @@ ValueDistribution SizeEstimator::estimate_distribution(const ViewProposal& view,
   const std::string sql = fmt::format(
       "SELECT count(*) FROM (SELECT DISTINCT {} FROM {} AS {}) combinations",
       absl::StrJoin(expressions, ", "), format_table_name(table_oid), quote_name(alias));
-  double combination_count = row_count;
-  try_step([&] {
-    const RestrictedRoleScope scope(OpenRelation(table_oid)->rd_rel->relowner, UserCode::kRefused);
-    combination_count = query_number(sql, row_count);
-  });
-  return ValueDistribution(combination_count);
+  return ValueDistribution(query_table(table_oid, sql, row_count));
 }
 
 ViewSize SizeEstimator::estimate_view_size(const ViewProposal& view) {

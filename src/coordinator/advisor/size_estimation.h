@@ -12,7 +12,7 @@ struct ViewSize {
   double byte_count = 0;
 };
 
-// Estimates from pg_stats, with the current user's privileges, and from queries on small tables.
+// Estimates from pg_stats, with the current user's privileges, and from queries that read few rows.
 // Results are cached. Methods throw Error or PostgresError.
 // Precondition: the search path is restricted to pg_catalog.
 class SizeEstimator {
@@ -20,11 +20,16 @@ class SizeEstimator {
   double estimate_table_row_count(Oid table_oid);
   static double measure_table_bytes(Oid table_oid);
   ViewSize estimate_view_size(const ViewProposal& view);
+  // Returns whether the truncation of `key` may fail for a row, whose date or time is then near or
+  // beyond the limits of a timestamp.
+  bool may_exceed_time_limits(const ProposedKey& key);
 
  private:
   // `sql` returns one numeric column. NULLs are omitted.
   const std::vector<double>& query_numbers(const std::string& sql);
   double query_number(const std::string& sql, double fallback);
+  // The same as the table's owner. Also returns `fallback` after an error.
+  double query_table(Oid table_oid, const std::string& sql, double fallback);
   double estimate_distinct_count(const ProposedColumn& column);
   double estimate_distinct_count(const ProposedKey& key);
   ValueDistribution estimate_distribution(const ProposedKey& key);
