@@ -98,6 +98,23 @@ def test_session_that_redefines_a_full_zone_name(views):
     views.check_query(query, [])
 
 
+def test_analysis_runs_no_constraint_of_a_domain(connection, connect):
+    connection.execute("""
+        CREATE FUNCTION get_limit() RETURNS integer IMMUTABLE LANGUAGE plpgsql
+            AS $$BEGIN RAISE WARNING 'called'; RETURN 0; END$$;
+        CREATE DOMAIN total AS bigint CHECK (VALUE >= get_limit());
+        CREATE TABLE t AS SELECT 1 AS id;
+        CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS SELECT sum(id)::total FROM t;
+        INSERT INTO t VALUES (2)""")
+    warnings = []
+    for statement in ("TABLE t", "SELECT mpp.advance_view('v')", "REFRESH MATERIALIZED VIEW v"):
+        session = connect()
+        session.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        session.execute(statement)
+    assert warnings == []
+    assert connection.execute("TABLE v").fetchall() == [(3,)]
+
+
 def test_dump_of_a_dependent_definition_is_restored(cluster, tmp_path):
     definition = "SELECT quote_ident(note), count(*) FROM t GROUP BY 1"
     cluster.execute("CREATE DATABASE dependent_view")

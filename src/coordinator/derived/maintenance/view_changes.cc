@@ -10,10 +10,6 @@
 namespace mpp {
 namespace {
 
-const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
-  return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
-}
-
 double estimate_source_rows(const DerivedTable& view, Oid source_oid) {
   double row_count = 0;
   for (const SourceMember& member : get_members(view, source_oid))

@@ -41,7 +41,12 @@ bool is_setting_dependent_cast(Node* node, Index /*depth*/) {
 }
 
 void check_clauses(Query& query) {
-  const FunctionProperties functions = analyze_expression(&query);
+  FunctionProperties functions;
+  visit_descendants(&query, [&](Node* node, Index) {
+    // Loading a domain's constraints can run their author's code, and each reader of a source
+    // analyzes the view. No stored expression has such a cast; see bind_value().
+    if (!IsA(node, CoerceToDomain)) functions.add_properties(analyze_node(node));
+  });
   const std::pair<bool, const char*> features[] = {
       {query.setOperations != nullptr, "UNION, INTERSECT or EXCEPT"},
       {query.jointree->fromlist == NIL, "a query without a table"},

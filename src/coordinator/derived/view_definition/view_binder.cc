@@ -33,10 +33,6 @@ SignedRows scan_table(QueryPlan& plan, std::vector<BoundTable>& tables, BoundTab
   return {{std::move(scan)}, std::move(columns)};
 }
 
-const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
-  return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
-}
-
 bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
   return std::ranges::any_of(get_members(view, source_oid), [&](const SourceMember& member) {
     // The session's own rows may still be buffered.
@@ -46,6 +42,10 @@ bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
 }
 
 }  // namespace
+
+const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
+  return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
+}
 
 ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
                        std::optional<DistributedSnapshot> target)

@@ -14,6 +14,9 @@ namespace mpp {
 // Cached: the pointer stays the same until the definition may have changed.
 std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid);
 
+// Precondition: `source_oid` is a source of `view`.
+const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid);
+
 // Each call adds new columns to `plan`, and one entry per scan to `tables`. The rows are ungrouped;
 // see merge_signed_rows(). It scans the members in view.sources, which must be those of the target.
 class ViewBinder {
