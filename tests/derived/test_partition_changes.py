@@ -196,7 +196,6 @@ def test_refused_statement_changes_nothing(connection):
     check_answers(connection)
 
 
-@pytest.mark.xfail(strict=True, raises=errors.LockNotAvailable, reason="all partitions are locked")
 def test_reader_does_not_lock_a_pruned_partition(connection, connect):
     create_tables(connection)
     with connect(autocommit=False) as reader:

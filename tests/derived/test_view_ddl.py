@@ -206,9 +206,6 @@ def test_dump_and_restore(cluster, tmp_path):
         cluster.execute("DROP DATABASE restored_view")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=errors.LockNotAvailable, reason="the planner locks each candidate's storage"
-)
 @pytest.mark.parametrize("query", ["SELECT max(ratio) FROM sales", "SELECT id FROM sales LIMIT 1"])
 def test_refresh_does_not_wait_for_a_reader_of_the_source_table(cluster, session, query):
     with cluster.connect(dbname=session.info.dbname, autocommit=False) as reader:

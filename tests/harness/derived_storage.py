@@ -4,6 +4,7 @@ import psycopg
 from psycopg.rows import TupleRow
 
 from harness.explain import explain, iterate_nodes
+from harness.waiting import wait_until
 
 Connection = psycopg.Connection[TupleRow]
 
@@ -31,14 +32,16 @@ def check_stored_rows(connection: Connection, name: str, expected_query: str) ->
 
 
 def check_no_orphans(connection: Connection) -> None:
-    """Checks that each state row has its object and its storage table, and the reverse."""
-    assert not connection.execute(
-        """SELECT object_oid, storage.oid FROM mpp.derived_table_states
+    """Checks that each state row has its object and its storage table, and the reverse.
+
+    A worker drops the storage tables that builds have replaced, so this waits for that.
+    """
+    query = """SELECT object_oid, storage.oid FROM mpp.derived_table_states
            FULL JOIN (SELECT oid FROM pg_class WHERE relnamespace = 'pg_mpp_derived'::regnamespace)
                AS storage ON storage.oid = storage_oid
            LEFT JOIN pg_class AS object ON object.oid = object_oid
            WHERE storage.oid IS NULL OR object.oid IS NULL"""
-    ).fetchall()
+    wait_until(lambda: not connection.execute(query).fetchall())
 
 
 def list_read_derived_tables(connection: Connection, query: str) -> list[str]:

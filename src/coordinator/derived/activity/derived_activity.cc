@@ -16,12 +16,6 @@ extern "C" {
 namespace mpp {
 namespace {
 
-struct ActivityEntry {
-  // The oids of the database and of the object.
-  std::pair<Oid, Oid> key;
-  DerivedActivity activity;
-};
-
 struct ActivityTable {
   LWLock lock{};
   size_t entry_count = 0;
@@ -70,6 +64,14 @@ void record_derived_table_use(Oid object_oid) {
 void request_advance(Oid object_oid) {
   update_derived_activity(object_oid,
                           [](DerivedActivity& activity) { activity.is_advance_requested = true; });
+}
+
+void update_activity_entries(Oid database_oid,
+                             absl::FunctionRef<void(std::span<ActivityEntry>)> update) {
+  const auto guard = lock_table(LW_EXCLUSIVE);
+  if (database_oid == InvalidOid) return update(table->get_entries());
+  update(std::ranges::equal_range(table->get_entries(), database_oid, {},
+                                  [](const ActivityEntry& entry) { return entry.key.first; }));
 }
 
 void remove_derived_activity(absl::FunctionRef<bool(Oid, Oid)> is_obsolete) {

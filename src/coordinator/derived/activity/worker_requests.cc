@@ -13,30 +13,26 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr int kKindShift = 32;
-
 LauncherState* state;
 bool is_scheduler_needed = false;
 bool is_transaction_idle = false;
+
+void request_scheduler() {
+  for (std::atomic<Oid>& element : state->requests) {
+    Oid found = InvalidOid;
+    if (element.compare_exchange_strong(found, MyDatabaseId) || found == MyDatabaseId) break;
+  }
+  if (const int number = state->process_number; number >= 0) ProcSendSignal(number);
+}
 
 }  // namespace
 
 LauncherState& get_launcher_state() { return *state; }
 
-void request_worker(WorkerKind kind) {
-  const uint64_t request = static_cast<uint64_t>(kind) << kKindShift | MyDatabaseId;
-  for (std::atomic<uint64_t>& element : state->requests) {
-    uint64_t found = 0;
-    if (element.compare_exchange_strong(found, request) || found == request) break;
-  }
-  if (const int number = state->process_number; number >= 0) ProcSendSignal(number);
-}
-
 std::vector<WorkerId> take_worker_requests() {
   std::vector<WorkerId> ids;
-  for (std::atomic<uint64_t>& element : state->requests) {
-    if (const uint64_t request = element.exchange(0))
-      ids.push_back({static_cast<Oid>(request), static_cast<WorkerKind>(request >> kKindShift)});
+  for (std::atomic<Oid>& element : state->requests) {
+    if (const Oid database_oid = element.exchange(InvalidOid)) ids.push_back({database_oid});
   }
   return ids;
 }
@@ -49,7 +45,7 @@ void signal_transaction_end(bool is_committed) {
   if (!std::exchange(is_transaction_idle, false) && is_committed && MyDatabaseId != InvalidOid &&
       TransactionIdIsValid(GetTopTransactionIdIfAny()))
     ++state->commit_count;
-  if (std::exchange(is_scheduler_needed, false)) request_worker(WorkerKind::kScheduler);
+  if (std::exchange(is_scheduler_needed, false)) request_scheduler();
 }
 
 void initialize_worker_requests() {

@@ -12,14 +12,16 @@
 namespace mpp {
 
 enum class WorkerKind : uint8_t {
-  kScheduler,  // Decides what is due, and runs the short advances.
-  kBuilder,    // Runs builds, folds and slow advances.
+  kScheduler,  // Estimates the pending rows, and requests the tasks that are due.
+  kBuilder,    // Runs those tasks.
   kHistory,    // Creates and expires automatic snapshots.
 };
 
 struct WorkerId {
   Oid database_oid = InvalidOid;
   WorkerKind kind = WorkerKind::kScheduler;
+  // Distinguishes the builders of one database.
+  int index = 0;
 
   auto operator<=>(const WorkerId&) const = default;
 };
@@ -29,16 +31,16 @@ struct LauncherState {
   std::atomic<uint64_t> commit_count = 0;
   // PostgreSQL's ProcNumber of the launcher, or -1.
   std::atomic<int> process_number = -1;
-  // A worker could not start because of max_worker_processes.
+  // A worker could not start for lack of a slot.
   std::atomic<bool> is_worker_slot_needed = false;
-  // Encoded WorkerIds; 0 is a free element.
-  std::array<std::atomic<uint64_t>, 256> requests{};
+  // The databases that need a scheduler; InvalidOid is a free element.
+  std::array<std::atomic<Oid>, 256> requests{};
 };
 
 LauncherState& get_launcher_state();
 
-// The launcher starts that worker of the current database, after the running one has exited.
-void request_worker(WorkerKind kind);
+// Returns the schedulers that processes have requested. The launcher starts each after the running
+// one has exited.
 std::vector<WorkerId> take_worker_requests();
 
 // Requests the scheduler at the end of the transaction.

@@ -6,10 +6,11 @@
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/relation_locks.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "catalog/namespace.h"
-#include "postgres/restricted_role_scope.h"
 #include "storage/lmgr.h"
 #include "utils/timestamp.h"
 }
@@ -45,7 +46,7 @@ DerivedTable store_empty_table(DerivedTable table, const StorageDefinition& stor
 // the old index to the new one.
 DerivedTable store_first_table(DerivedTable table, const StorageDefinition& storage) {
   drop_latest_snapshot(make_base_key(table.object_oid));
-  drop_storage_tables(table.object_oid);
+  drop_replaced_storage(table.object_oid, InvalidOid);
   return store_empty_table(std::move(table), storage);
 }
 
@@ -94,11 +95,15 @@ DerivedTable create_derived_copy(Oid index_oid) {
 std::optional<DerivedTable> lock_derived_table(Oid object_oid) {
   std::optional<DerivedTable> table = read_state_row(object_oid, nullptr);
   if (!table) return std::nullopt;
-  call_postgres([&] {
-    for (const DerivedSource& source : table->sources)
-      LockRelationOid(source.table_oid, AccessShareLock);
-    LockRelationOid(object_oid, ShareUpdateExclusiveLock);
-  });
+  const bool is_locked = CheckRelationOidLockedByMe(object_oid, ShareUpdateExclusiveLock, true);
+  std::vector<RelationLock> locks;
+  for (const DerivedSource& source : table->sources) {
+    locks.push_back({source.table_oid});
+    if (is_locked) continue;
+    for (const Oid oid : list_unlocked_partitions(source.table_oid)) locks.push_back({oid});
+  }
+  locks.push_back({object_oid, ShareUpdateExclusiveLock});
+  lock_relations(locks);
   table = read_state_row(object_oid, nullptr);
   if (!table || !table->is_valid) return table;
   const std::optional<SnapshotEntry> base = lock_latest_snapshot(make_base_key(object_oid));
@@ -121,8 +126,16 @@ DerivedTable reset_derived_table(Oid object_oid) {
     storage = describe_storage_table(table.storage_oid);
   }
   release_base(table);
-  drop_storage_tables(object_oid);
   return store_empty_table(std::move(table), storage);
+}
+
+bool has_obsolete_storage_table(Oid object_oid) {
+  const std::optional<DerivedTable> table = read_state_row(object_oid, nullptr);
+  return table && has_replaced_storage(object_oid, table->storage_oid);
+}
+
+void drop_obsolete_storage_tables(Oid object_oid) {
+  drop_replaced_storage(object_oid, lock_existing_table(object_oid).storage_oid);
 }
 
 void record_derived_base(Oid object_oid, Snapshot snapshot) {

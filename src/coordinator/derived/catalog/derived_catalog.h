@@ -23,16 +23,21 @@ DerivedTable create_derived_view(Oid view_oid, std::span<const Oid> source_oids,
 DerivedTable create_derived_copy(Oid index_oid);
 
 // Excludes other maintenance and a drop until the transaction ends, but no reader or writer. Takes
-// AccessShareLock on the sources, and then ShareUpdateExclusiveLock on the object. Returns the
-// latest state, or nullopt if there is none. Does not set the transaction's snapshot.
+// AccessShareLock on the sources and their partitions, and ShareUpdateExclusiveLock on the object,
+// without holding one while it waits for another. Returns the latest state, or nullopt if there is
+// none. Does not set the transaction's snapshot.
 std::optional<DerivedTable> lock_derived_table(Oid object_oid);
+
+// Returns whether drop_obsolete_storage_tables() has work. Takes no lock on the object.
+bool has_obsolete_storage_table(Oid object_oid);
 
 // The following functions call lock_derived_table(), and throw if it finds nothing.
 
-// Starts a build. Returns the state, which is not valid and has an empty storage table. The oid of
-// that table and the columns of a copy may be new. Waits for the transactions that have read the
-// old rows; new queries read the sources instead of waiting.
+// Starts a build. Returns the state, which is not valid and has a new, empty storage table. The
+// columns of a copy may be new. The old storage table stays, for the transactions that read it.
 DerivedTable reset_derived_table(Oid object_oid);
+// Drops the storage tables of earlier builds that no other transaction has locked.
+void drop_obsolete_storage_tables(Oid object_oid);
 
 // Makes the table valid, with `snapshot` as its base and the sources' current members, and clears
 // last_error. The base sees NO write of the current transaction, so the stored rows must not

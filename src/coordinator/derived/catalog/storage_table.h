@@ -37,4 +37,11 @@ StorageTableColumn describe_storage_column(Relation table, ColumnNumber column);
 // Drops each storage table that depends on the relation `object_oid`.
 void drop_storage_tables(Oid object_oid);
 
+// These handle the storage tables of the object other than `current_oid`, which builds have
+// replaced. The second drops those that no other transaction has locked. Any role can make its own
+// object depend on one, by a constant of type regclass. That table is only emptied, and only by a
+// transaction that has written nothing before.
+bool has_replaced_storage(Oid object_oid, Oid current_oid);
+void drop_replaced_storage(Oid object_oid, Oid current_oid);
+
 }  // namespace mpp

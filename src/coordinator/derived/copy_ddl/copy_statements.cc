@@ -118,6 +118,7 @@ void complete_new_index(Oid index_oid, const Node* statement) {
 }
 
 void rebuild_copy(Oid index_oid) {
+  lock_derived_table(index_oid);
   const OpenRelation source(call_postgres([&] { return IndexGetRelation(index_oid, false); }));
   const OpenRelation index(index_oid, ShareUpdateExclusiveLock);
   if (!is_derived_table(index_oid)) register_copy(index_oid);

@@ -54,7 +54,18 @@ void record_base(const DerivedTable& scanned, uint64_t unfolded_row_count) {
   if (table && table->kind == DerivedKind::kCopy && !are_base_identities_valid(*table))
     invalidate_derived_table(object_oid, "its key is valid only with uncommitted changes");
   update_derived_activity(object_oid, [&](DerivedActivity& activity) {
-    activity = {activity.use_count, 0, unfolded_row_count, activity.builder_task};
+    DerivedActivity result{.use_count = activity.use_count,
+                           .pending_row_count = 0,
+                           .change_count = activity.change_count,
+                           .unfolded_row_count = unfolded_row_count,
+                           .tasks = activity.tasks};
+    // A builder replaces these after its commit. Other queries have the old backlog until then.
+    if (activity.tasks.builder_pid == MyProcPid) {
+      result.pending_row_count = activity.pending_row_count;
+      result.baseline = activity.baseline;
+      result.failed_durations = activity.failed_durations;
+    }
+    activity = result;
   });
 }
 
@@ -112,6 +123,11 @@ bool try_fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
 }  // namespace
 
 void build_derived_table(Oid object_oid) {
+  fill_derived_table(object_oid);
+  drop_obsolete_storage_tables(object_oid);
+}
+
+void fill_derived_table(Oid object_oid) {
   const DerivedTable table = reset_derived_table(object_oid);
   if (has_dependent_definition(table)) return;
   if (const std::optional<std::string> reason = find_ownership_reason(table)) {
@@ -156,19 +172,24 @@ void advance_derived_table(Oid object_oid) {
   if (!try_advance_derived_table(object_oid)) build_derived_table(object_oid);
 }
 
-void remove_source_members(Oid object_oid, Oid source_oid, std::span<const Oid> member_oids) {
+void remove_source_members(Oid object_oid, std::span<const Oid> source_oids,
+                           std::span<const Oid> member_oids) {
   std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
   if (!table) return;
-  const MaintenanceScope scope(table->owner_oid);
-  if (find_unusable_reason(*table, GetActiveSnapshot())) return;
-  MemberChange change{{source_oid}, true};
   const auto is_removed = [&](const SourceMember& member) {
     return absl::c_linear_search(member_oids, member.table_oid);
   };
-  std::vector<SourceMember>& members = get_source(*table, source_oid).members;
-  std::ranges::copy_if(members, std::back_inserter(change.source.members), is_removed);
-  std::erase_if(members, is_removed);
-  store_member_change(*table, change);
+  for (const Oid source_oid : source_oids) {
+    // Each step reads the rows of the previous one, after which the table counts as unusable.
+    const MaintenanceScope scope(table->owner_oid);
+    if (source_oid == source_oids.front() && find_unusable_reason(*table, GetActiveSnapshot()))
+      return;
+    MemberChange change{{source_oid}, true};
+    std::vector<SourceMember>& members = get_source(*table, source_oid).members;
+    std::ranges::copy_if(members, std::back_inserter(change.source.members), is_removed);
+    std::erase_if(members, is_removed);
+    store_member_change(*table, change);
+  }
 }
 
 void add_source_members(Oid object_oid, Oid source_oid) {

@@ -1,9 +1,13 @@
 #include "coordinator/derived/partition_ddl/partition_statements.h"
 
+#include <map>
+
 #include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
+#include "planner/plan_tree.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/relation_locks.h"
 #include "postgres/subtransaction.h"
 
 extern "C" {
@@ -11,7 +15,6 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/partition.h"
 #include "catalog/pg_inherits.h"
-#include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
 }
@@ -34,56 +37,98 @@ List* list_ancestors(Oid table_oid) {
   return call_postgres([&] { return get_partition_ancestors(table_oid); });
 }
 
-// Calls `maintain` with the object and the source of each derived table of `source_oids`, which are
-// a partitioned table and its ancestors.
-void maintain_derived_tables(const List* source_oids, absl::FunctionRef<void(Oid, Oid)> maintain) {
+using SourcesByObject = std::map<Oid, std::vector<Oid>>;
+
+// `chains` have a partitioned table and its ancestors each.
+SourcesByObject list_affected_objects(std::span<const List* const> chains) {
   const std::shared_ptr<const DerivedDependencies> dependencies = get_derived_dependencies();
-  std::vector<std::pair<Oid, Oid>> pairs;
-  foreach_oid(source_oid, source_oids) {
-    const auto objects = dependencies->objects_by_source.find(source_oid);
-    if (objects == dependencies->objects_by_source.end()) continue;
-    for (const Oid object_oid : objects->second) pairs.emplace_back(object_oid, source_oid);
+  SourcesByObject objects;
+  for (const List* source_oids : chains) {
+    foreach_oid(source_oid, source_oids) {
+      const auto found = dependencies->objects_by_source.find(source_oid);
+      if (found == dependencies->objects_by_source.end()) continue;
+      for (const Oid object_oid : found->second) append_unique(objects[object_oid], source_oid);
+    }
   }
-  if (pairs.empty()) return;
-  std::ranges::sort(pairs);
-  // Two such statements that waited while they had locked the sources would deadlock when the first
-  // takes its exclusive lock.
+  return objects;
+}
+
+// Takes the locks that the maintenance of the objects needs, unless that risks a deadlock. Returns
+// the partitions that the transaction had not locked before.
+std::optional<std::vector<Oid>> try_lock_objects(std::span<const List* const> chains,
+                                                 const SourcesByObject& objects) {
+  const std::shared_ptr<const DerivedDependencies> dependencies = get_derived_dependencies();
+  std::vector<RelationLock> locks;
+  for (const List* source_oids : chains) {
+    if (source_oids != NIL) locks.push_back({linitial_oid(source_oids), ShareUpdateExclusiveLock});
+  }
+  std::vector<Oid> source_oids;
+  for (const auto& [object_oid, changed_oids] : objects) {
+    const auto sources = dependencies->sources_by_object.find(object_oid);
+    if (sources == dependencies->sources_by_object.end()) continue;
+    locks.push_back({object_oid, ShareUpdateExclusiveLock});
+    for (const Oid source_oid : sources->second) append_unique(source_oids, source_oid);
+  }
+  std::vector<Oid> partition_oids;
+  for (const Oid source_oid : source_oids) {
+    locks.push_back({source_oid});
+    std::ranges::copy(list_unlocked_partitions(source_oid), std::back_inserter(partition_oids));
+  }
+  for (const Oid partition_oid : partition_oids) locks.push_back({partition_oid});
+  if (!try_lock_relations(locks)) return std::nullopt;
+  return partition_oids;
+}
+
+void log_needed_build(Oid object_oid, const char* reason) {
+  // The reason can contain values of a source that the client's role may not read.
   call_postgres([&] {
-    LockRelationOid(linitial_oid(source_oids), ShareUpdateExclusiveLock);
-    for (const auto& [object_oid, source_oid] : pairs) {
-      LockRelationOid(object_oid, ShareUpdateExclusiveLock);
-      UnlockRelationOid(object_oid, ShareUpdateExclusiveLock);
-    }
+    if (const char* name = get_rel_name(object_oid))
+      ereport(LOG_SERVER_ONLY, errmsg("\"%s\" needs a build: %s", name, reason));
   });
-  for (const auto& [object_oid, source_oid] : pairs) {
+}
+
+// Calls `maintain` with each derived table of the tables in `chains`, and its sources among them.
+void maintain_derived_tables(std::span<const List* const> chains,
+                             absl::FunctionRef<void(Oid, std::span<const Oid>)> maintain) {
+  const SourcesByObject objects = list_affected_objects(chains);
+  if (objects.empty()) return;
+  const std::optional<std::vector<Oid>> partition_oids = try_lock_objects(chains, objects);
+  for (const auto& [object_oid, source_oids] : objects) {
+    if (!partition_oids) {
+      log_needed_build(object_oid, "a lock was not available");
+      continue;
+    }
     try {
-      run_in_subtransaction([&] { maintain(object_oid, source_oid); });
+      run_in_subtransaction([&] { maintain(object_oid, source_oids); });
     } catch (const Error& error) {
-      const ErrorInfo& info = error.get_info();
-      if (info.sqlstate == sqlstate::kQueryCanceled) throw;
-      // The message can contain values of a source that the client's role may not read.
-      call_postgres([&] {
-        ereport(LOG_SERVER_ONLY,
-                errmsg("\"%s\" needs a build: %s", get_rel_name(object_oid), info.message.c_str()));
-      });
+      if (error.get_info().sqlstate == sqlstate::kQueryCanceled) throw;
+      log_needed_build(object_oid, error.get_info().message.c_str());
     }
   }
+  // Statements on the other partitions must not wait for this transaction.
+  if (partition_oids) release_share_locks(*partition_oids);
 }
 
 // A derived table loses all its members at once, because it is unusable until the statement has
 // run.
 void remove_partitions(std::span<const Oid> table_oids) {
-  for (const Oid partition_oid : table_oids) {
-    maintain_derived_tables(list_ancestors(partition_oid), [&](Oid object_oid, Oid source_oid) {
-      std::vector<Oid> member_oids;
-      for (const Oid table_oid : table_oids) {
-        const List* members =
-            call_postgres([&] { return find_all_inheritors(table_oid, NoLock, nullptr); });
-        foreach_oid(member_oid, members) member_oids.push_back(member_oid);
-      }
-      remove_source_members(object_oid, source_oid, member_oids);
-    });
-  }
+  std::vector<const List*> chains;
+  for (const Oid partition_oid : table_oids) chains.push_back(list_ancestors(partition_oid));
+  maintain_derived_tables(chains, [&](Oid object_oid, std::span<const Oid> source_oids) {
+    std::vector<Oid> member_oids;
+    for (const Oid table_oid : table_oids) {
+      const List* members =
+          call_postgres([&] { return find_all_inheritors(table_oid, NoLock, nullptr); });
+      foreach_oid(member_oid, members) member_oids.push_back(member_oid);
+    }
+    remove_source_members(object_oid, source_oids, member_oids);
+  });
+}
+
+void add_partitions(const List* chain) {
+  maintain_derived_tables({&chain, 1}, [](Oid object_oid, std::span<const Oid> source_oids) {
+    for (const Oid source_oid : source_oids) add_source_members(object_oid, source_oid);
+  });
 }
 
 // Returns the table and its ancestors if `statement` attaches a partition to it.
@@ -103,7 +148,7 @@ const List* prepare_alteration(const AlterTableStmt& statement) {
   const List* source_oids =
       call_postgres([&] { return lcons_oid(parent_oid, get_partition_ancestors(parent_oid)); });
   // An older base may see rows that were deleted to satisfy the partition's constraints.
-  maintain_derived_tables(source_oids, [](Oid object_oid, Oid /*source_oid*/) {
+  maintain_derived_tables({&source_oids, 1}, [](Oid object_oid, std::span<const Oid> /*sources*/) {
     try_advance_derived_table(object_oid);
   });
   return source_oids;
@@ -146,7 +191,7 @@ void run_partition_ddl(UtilityCall call, UtilityStage next_stage) {
   next_stage(call);
   if (source_oids == NIL) return;
   CommandCounterIncrement();
-  call_cpp([&] { maintain_derived_tables(source_oids, add_source_members); });
+  call_cpp([&] { add_partitions(source_oids); });
 }
 
 }  // namespace mpp

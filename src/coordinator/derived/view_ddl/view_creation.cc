@@ -130,6 +130,7 @@ void refresh_incremental_view(Oid view_oid, bool is_populated) {
     return;
   if (is_populated) return build_derived_table(view_oid);
   reset_derived_table(view_oid);
+  drop_obsolete_storage_tables(view_oid);
 }
 
 void run_view_creation(UtilityCall call, UtilityStage next_stage) {

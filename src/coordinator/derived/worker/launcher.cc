@@ -11,21 +11,20 @@
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
+#include "coordinator/derived/worker/task_queue.h"
 #include "coordinator/derived/worker/worker_process.h"
 #include "coordinator/history/automatic_snapshots.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/relation_locks.h"
 
 extern "C" {
 #include "access/heapam.h"
 #include "access/htup_details.h"
 #include "access/tableam.h"
 #include "catalog/pg_database.h"
+#include "replication/logicallauncher.h"
 #include "storage/ipc.h"
 #include "storage/lmgr.h"
-#include "storage/proc.h"
-#include "utils/array.h"
-#include "utils/fmgrprotos.h"
-#include "utils/wait_event.h"
 }
 
 namespace mpp {
@@ -72,21 +71,22 @@ bool is_database_locked(Oid database_oid) {
   return !ConditionalLockSharedObject(DatabaseRelationId, database_oid, 0, RowExclusiveLock);
 }
 
-// C-style code.
-bool blocks_relation_lock(pid_t worker_pid) {
-  for (const PGPROC& process : std::span(ProcGlobal->allProcs, MaxBackends)) {
-    if (process.wait_event_info != (PG_WAIT_LOCK | LOCKTAG_RELATION)) continue;
-    ArrayType* array =
-        DatumGetArrayTypeP(DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(process.pid)));
-    const std::span pids(reinterpret_cast<const int32*>(ARR_DATA_PTR(array)),
-                         ArrayGetNItems(ARR_NDIM(array), ARR_DIMS(array)));
-    if (std::ranges::count(pids, worker_pid) > 0) return true;
-  }
-  return false;
+// PostgreSQL's own workers cannot ask for a slot, so some stay free for them.
+bool has_free_worker_slot() {
+  // The dispatcher, and the launchers of this file and of logical replication.
+  constexpr int kStaticWorkerCount = 3;
+  constexpr int kOtherReservedSlotCount = 4;
+  const int slot_count = max_worker_processes - kStaticWorkerCount;
+  const int reserved_count =
+      std::min(max_logical_replication_workers + kOtherReservedSlotCount, slot_count / 2);
+  return std::ranges::count_if(workers, [](const auto& entry) {
+           return entry.second.handle != nullptr;
+         }) < std::max(slot_count - reserved_count, 1);
 }
 
-// C-style code. Returns false if max_worker_processes is exhausted.
+// C-style code. Returns false if no slot is free.
 bool start_worker(WorkerId id, Worker& worker) {
+  if (!has_free_worker_slot()) return false;
   BackgroundWorker description =
       id.kind == WorkerKind::kScheduler
           ? describe_worker("pg_mpp view scheduler", "mpp_view_scheduler_main")
@@ -111,15 +111,47 @@ void supervise_worker(WorkerId id, Worker& worker) {
   } else if (is_database_locked(id.database_oid)) {
     TerminateBackgroundWorker(worker.handle);
     worker.is_requested = true;
-  } else if (status == BGWH_STARTED && blocks_relation_lock(pid)) {
+  } else if (status == BGWH_STARTED && is_blocking_process(pid, LOCKTAG_RELATION)) {
     kill(pid, SIGINT);
   }
+}
+
+// Requests a builder if a task could start and all builders are busy, and cancels an overdue task.
+void supervise_tasks(Oid database_oid) {
+  const TaskQueueStatus status = inspect_task_queue(database_oid);
+  if (status.overdue_builder_pid != 0) kill(status.overdue_builder_pid, SIGINT);
+  if (!status.has_runnable_task) return;
+  int builder_count = 0;
+  std::optional<WorkerId> unused_id;
+  for (int index = 0; index < kMaxBuilderCount; ++index) {
+    const WorkerId id{database_oid, WorkerKind::kBuilder, index};
+    if (workers.contains(id)) {
+      ++builder_count;
+    } else {
+      unused_id = id;
+    }
+  }
+  if (unused_id && builder_count <= status.running_task_count)
+    workers[*unused_id].is_requested = true;
+}
+
+// A builder releases its slot only between two tasks.
+void cancel_task_for_worker_slot() {
+  const Clock::time_point now = Clock::now();
+  if (std::ranges::any_of(workers, [&](const auto& entry) {
+        return now < entry.second.start_time + kShortTaskTimeout;
+      }))
+    return;
+  if (const int pid = find_newest_overdue_builder()) kill(pid, SIGINT);
 }
 
 void supervise_workers() {
   const List* database_oids = call_postgres([] { return list_valid_databases(true); });
   remove_derived_activity(
       [&](Oid database_oid, Oid) { return !list_member_oid(database_oids, database_oid); });
+  foreach_oid(database_oid, database_oids) {
+    if (workers.contains({database_oid})) supervise_tasks(database_oid);
+  }
   // The worker that has waited longest gets the next free slot.
   std::multimap<Clock::time_point, WorkerId> due_workers;
   for (auto& [id, worker] : workers) {
@@ -133,6 +165,7 @@ void supervise_workers() {
   get_launcher_state().is_worker_slot_needed = !std::ranges::all_of(due_workers, [&](auto& due) {
     return call_postgres([&] { return start_worker(due.second, workers.at(due.second)); });
   });
+  if (get_launcher_state().is_worker_slot_needed) cancel_task_for_worker_slot();
   std::erase_if(workers, [](const auto& entry) {
     return entry.second.handle == nullptr && !entry.second.is_requested;
   });

@@ -1,16 +1,16 @@
 #include "coordinator/derived/worker/maintenance_tasks.h"
 
-#include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
-#include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/worker_process.h"
+#include "coordinator/query/changes/table_history.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
-#include "postgres/restricted_role_scope.h"
+#include "pgstat.h"
 #include "storage/lmgr.h"
 #include "utils/guc.h"
 }
@@ -82,15 +82,21 @@ std::optional<DerivedTable> try_lock_derived_table(Oid object_oid) {
   return lock_derived_table(object_oid);
 }
 
-bool try_advance_in_worker(Oid object_oid) {
-  const Clock::time_point start_time = Clock::now();
-  const std::optional<uint64_t> written_row_count = try_advance_derived_table(object_oid);
-  // Otherwise each advance would make the bases of all other tables obsolete, without end.
-  if (written_row_count == 0) note_idle_transaction();
-  update_derived_activity(object_oid, [&](DerivedActivity& activity) {
-    activity.advance_duration = Clock::now() - start_time;
-  });
-  return written_row_count.has_value();
+int64_t read_change_statistics(const DerivedTable& table) {
+  int64_t row_count = 0;
+  for (const DerivedSource& source : table.sources) {
+    const List* member_oids = list_table_members(source.table_oid);
+    foreach_oid(member_oid, member_oids) {
+      if (const auto* entry = call_postgres([&] { return pgstat_fetch_stat_tabentry(member_oid); }))
+        row_count += entry->tuples_inserted + 2 * entry->tuples_updated + entry->tuples_deleted;
+    }
+  }
+  return row_count;
+}
+
+void estimate_pending_rows(DerivedActivity& activity) {
+  activity.pending_row_count = std::max<int64_t>(
+      activity.change_count - activity.baseline.value_or(ChangeBaseline()).change_count, 0);
 }
 
 bool run_maintenance_task(const char* action, Oid object_oid, absl::FunctionRef<void()> task) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/catalog/derived_table.h"
 
 namespace mpp {
@@ -27,8 +28,10 @@ void define_maintenance_settings();
 // tables. Throws Error or PostgresError.
 std::optional<DerivedTable> try_lock_derived_table(Oid object_oid);
 
-// As try_advance_derived_table(), as the only work of its transaction. Records the duration.
-bool try_advance_in_worker(Oid object_oid);
+// Includes the rows of aborted transactions, and lags behind the commits. Throws PostgresError.
+int64_t read_change_statistics(const DerivedTable& table);
+// Sets activity.pending_row_count. Precondition: `activity` has a baseline.
+void estimate_pending_rows(DerivedActivity& activity);
 
 // Runs a transaction. Returns the derived tables in ascending order, or nullopt after an error.
 std::optional<std::vector<Oid>> try_list_derived_oids();

@@ -1,5 +1,6 @@
 #include "coordinator/derived/worker/worker_process.h"
 
+#include "coordinator/derived/activity/worker_requests.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -83,6 +84,18 @@ void wait_for_work(std::optional<std::chrono::milliseconds> timeout) {
       ProcessConfigFile(PGC_SIGHUP);
     }
   });
+}
+
+void sleep_in_worker(std::chrono::milliseconds duration) {
+  // A message from a data node can leave the latch set.
+  const auto end_time = std::chrono::steady_clock::now() + duration;
+  while (std::chrono::steady_clock::now() < end_time) wait_for_work(duration);
+}
+
+bool must_release_worker_slot(std::chrono::steady_clock::time_point start_time) {
+  constexpr std::chrono::seconds kWorkerTimeSlice{2};
+  return get_launcher_state().is_worker_slot_needed &&
+         std::chrono::steady_clock::now() >= start_time + kWorkerTimeSlice;
 }
 
 }  // namespace mpp

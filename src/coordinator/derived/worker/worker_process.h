@@ -32,4 +32,10 @@ std::optional<ErrorInfo> try_transaction(const std::string& activity,
 // Waits for the latch, applies a changed configuration, and discards a cancel request.
 void wait_for_work(std::optional<std::chrono::milliseconds> timeout);
 
+// The same, for the whole `duration`.
+void sleep_in_worker(std::chrono::milliseconds duration);
+
+// Returns whether a worker that has run since `start_time` must exit for one that cannot start.
+bool must_release_worker_slot(std::chrono::steady_clock::time_point start_time);
+
 }  // namespace mpp

@@ -5,6 +5,7 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
+#include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/copy_candidates.h"
 #include "coordinator/query/optimization/statement_sources.h"
@@ -12,17 +13,44 @@
 #include "coordinator/query/query_settings.h"
 #include "planner/driver/optimizer.h"
 #include "planner/plan_tree.h"
+#include "postgres/relation_locks.h"
 
 namespace mpp {
 namespace {
 
-// Appends the storage tables and the change scans of the candidates to bound.tables and `infos`.
-void list_derived_candidates(BoundQuery& bound, Snapshot snapshot, const OptimizerOptions& options,
-                             std::vector<TableInfo>& infos, DerivedCandidates& candidates) {
-  std::vector<Oid> source_oids;
+// A derived table needs a lock on each partition of its sources, and the lock table is finite.
+constexpr int kMaxPrunedPartitionsPerLock = 2;
+
+// Returns the tables whose derived tables the query may read. Appends their partitions that the
+// transaction has not locked to `pruned_oids`.
+std::vector<Oid> list_replaceable_tables(BoundQuery& bound, std::vector<Oid>& pruned_oids) {
+  std::vector<Oid> table_oids;
   for (const BoundTable& table : bound.tables) {
-    if (table.versions == bound.copied_versions) append_unique(source_oids, table.named_oid);
+    if (table.versions == bound.copied_versions) append_unique(table_oids, table.named_oid);
   }
+  const std::shared_ptr<const DerivedDependencies> dependencies = get_derived_dependencies();
+  std::vector<Oid> source_oids;
+  for (const Oid table_oid : table_oids) {
+    const auto objects = dependencies->objects_by_source.find(table_oid);
+    if (objects == dependencies->objects_by_source.end()) continue;
+    const std::vector<Oid> partition_oids = list_unlocked_partitions(table_oid);
+    if (std::ssize(partition_oids) > int64_t{kMaxPrunedPartitionsPerLock} * max_locks_per_xact) {
+      for (const Oid object_oid : objects->second) {
+        bound.derived_tables.record_rejection(
+            object_oid, "the query prunes too many partitions for max_locks_per_transaction");
+      }
+      continue;
+    }
+    source_oids.push_back(table_oid);
+    pruned_oids.insert(pruned_oids.end(), partition_oids.begin(), partition_oids.end());
+  }
+  return source_oids;
+}
+
+// Appends the storage tables and the change scans of the candidates to bound.tables and `infos`.
+void list_derived_candidates(BoundQuery& bound, std::span<const Oid> source_oids, Snapshot snapshot,
+                             const OptimizerOptions& options, std::vector<TableInfo>& infos,
+                             DerivedCandidates& candidates) {
   DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
   for (const UnusableDerivedTable& table : tables.rejected) {
     bound.derived_tables.record_rejection(table.object_oid, table.reason);
@@ -62,13 +90,16 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
+  std::vector<Oid> pruned_oids;
   if (options.may_read_derived_tables && snapshot != InvalidSnapshot &&
       snapshot->snapshot_type == SNAPSHOT_MVCC) {
-    list_derived_candidates(bound, snapshot, options, input.tables, candidates);
+    list_derived_candidates(bound, list_replaceable_tables(bound, pruned_oids), snapshot, options,
+                            input.tables, candidates);
   }
   const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
   input.estimator = estimator.get();
   bound.plan = optimize_plan(std::move(bound.plan), input, candidates, bound.derived_tables);
+  if (bound.derived_tables.used_ids.empty()) release_share_locks(pruned_oids);
 }
 
 }  // namespace mpp

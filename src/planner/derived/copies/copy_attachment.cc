@@ -92,7 +92,8 @@ class CopyAttachment {
 
   // Emits the columns of `stored_scan` and the sign. A filter that can fail must not see deleted
   // rows.
-  PlanNode make_change_scan(const ScanOperator& stored_scan, const ScanOperator& prototype) {
+  PlanNode make_change_scan(const ScanOperator& stored_scan, const ScanOperator& prototype,
+                            double row_count) {
     ScanOperator scan = prototype;
     scan.columns.clear();
     ColumnMap columns;
@@ -102,7 +103,7 @@ class CopyAttachment {
     require_column(scan, {kChangeSignColumn, kInt64Type});
     std::ranges::copy_if(stored_scan.filters, std::back_inserter(scan.filters), is_movable_filter);
     for (Expression& filter : scan.filters) rename_columns(filter, columns);
-    PlanNode node{.operation = std::move(scan), .estimated_row_count = kAssumedDifferenceRowCount};
+    PlanNode node{.operation = std::move(scan), .estimated_row_count = row_count};
     node.output_columns = get_defined_columns(node.operation);
     return node;
   }
@@ -110,9 +111,13 @@ class CopyAttachment {
   PlanNode make_change_scans(const ScanOperator& stored_scan, const CopyCandidate& copy) {
     std::vector<PlanNode> scans;
     AppendOperator append;
+    // Admission counts these rows, which the scans read whatever their filters.
+    const double row_count =
+        std::max(kAssumedDifferenceRowCount,
+                 copy.pending_row_count / static_cast<double>(copy.change_scans.size()));
     for (const ScanOperator& prototype : copy.change_scans) {
       append.child_columns.push_back(
-          scans.emplace_back(make_change_scan(stored_scan, prototype)).output_columns);
+          scans.emplace_back(make_change_scan(stored_scan, prototype, row_count)).output_columns);
     }
     if (scans.size() == 1) return std::move(scans.front());
     for (const ColumnId column_id : append.child_columns.front()) {

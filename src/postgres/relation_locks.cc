@@ -1,0 +1,144 @@
+#include "postgres/relation_locks.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
+
+extern "C" {
+#include "catalog/pg_inherits.h"
+#include "storage/lmgr.h"
+#include "storage/proc.h"
+#include "utils/array.h"
+#include "utils/fmgrprotos.h"
+#include "utils/guc.h"
+#include "utils/resowner.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::string_view kLockNotAvailable = "55P03";
+// Much shorter than deadlock_timeout, after which another waiter searches for a cycle.
+constexpr char kWaitInterval[] = "100ms";
+// A process that blocks another one stays out of the lock's queue, and polls for 2 s.
+constexpr int kMaxPollCount = 100;
+constexpr int kPollIntervalMicroseconds = 20'000;
+
+// `try_wait` returns whether it has taken the lock, or nullopt to give up.
+bool acquire_locks(std::span<const RelationLock> locks,
+                   absl::FunctionRef<std::optional<bool>(RelationLock)> try_wait) {
+  const auto release = [](RelationLock lock) { UnlockRelationOid(lock.relation_oid, lock.mode); };
+  std::optional<RelationLock> awaited;
+  while (true) {
+    const auto missing = call_postgres([&] {
+      const auto found = std::ranges::find_if_not(locks, [](RelationLock lock) {
+        return ConditionalLockRelationOid(lock.relation_oid, lock.mode);
+      });
+      if (found != locks.end()) std::for_each(locks.begin(), found, release);
+      if (awaited) release(*awaited);
+      return found;
+    });
+    if (missing == locks.end()) return true;
+    const std::optional<bool> is_locked = try_wait(*missing);
+    if (!is_locked) return false;
+    awaited = *is_locked ? std::optional(*missing) : std::nullopt;
+  }
+}
+
+// Waits for kWaitInterval at most. Only a process in a lock's queue is visible to its holder.
+bool wait_for_lock(RelationLock lock) {
+  ResourceOwner caller_owner = CurrentResourceOwner;
+  try {
+    run_in_subtransaction([&] {
+      call_postgres([&] {
+        const int settings_level = NewGUCNestLevel();
+        set_config_option("lock_timeout", kWaitInterval, PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE,
+                          true, 0, false);
+        LockRelationOid(lock.relation_oid, lock.mode);
+        AtEOXact_GUC(true, settings_level);
+        // The timeout may have expired just after the lock was granted.
+        CHECK_FOR_INTERRUPTS();
+        ResourceOwner subtransaction_owner = std::exchange(CurrentResourceOwner, caller_owner);
+        LockRelationOid(lock.relation_oid, lock.mode);
+        CurrentResourceOwner = subtransaction_owner;
+        UnlockRelationOid(lock.relation_oid, lock.mode);
+      });
+    });
+    return true;
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate != kLockNotAvailable) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+void lock_relations(std::span<const RelationLock> locks) {
+  acquire_locks(locks, [](RelationLock lock) {
+    call_postgres([&] { LockRelationOid(lock.relation_oid, lock.mode); });
+    return true;
+  });
+}
+
+bool try_lock_relations(std::span<const RelationLock> locks) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(LockTimeout);
+  int poll_count = 0;
+  return acquire_locks(locks, [&](RelationLock lock) -> std::optional<bool> {
+    if (LockTimeout > 0 && std::chrono::steady_clock::now() >= deadline) return std::nullopt;
+    if (!call_postgres([] { return is_blocking_process(MyProcPid); })) return wait_for_lock(lock);
+    if (++poll_count > kMaxPollCount) return std::nullopt;
+    call_postgres([] {
+      pg_usleep(kPollIntervalMicroseconds);
+      CHECK_FOR_INTERRUPTS();
+    });
+    return false;
+  });
+}
+
+std::vector<Oid> list_unlocked_partitions(Oid table_oid) {
+  std::vector<Oid> partition_oids;
+  const List* oids = call_postgres([&] { return find_all_inheritors(table_oid, NoLock, nullptr); });
+  foreach_oid(oid, oids) {
+    if (oid != table_oid && !CheckRelationOidLockedByMe(oid, AccessShareLock, /*orstronger=*/true))
+      partition_oids.push_back(oid);
+  }
+  return partition_oids;
+}
+
+void release_share_locks(std::span<const Oid> relation_oids) {
+  call_postgres([&] {
+    ResourceOwner caller_owner = CurrentResourceOwner;
+    for (const Oid relation_oid : relation_oids) {
+      LOCKTAG tag;
+      SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_oid);
+      if (!LockHeldByMe(&tag, AccessShareLock, false)) continue;
+      // A lock is released once for each acquisition, by the owner of that acquisition.
+      LOCALLOCK* lock = nullptr;
+      LockAcquireExtended(&tag, AccessShareLock, false, true, true, &lock, false);
+      for (int64 count = lock->nLocks; count > 0; --count) {
+        CurrentResourceOwner = lock->lockOwners[0].owner;
+        LockRelease(&tag, AccessShareLock, false);
+      }
+      CurrentResourceOwner = caller_owner;
+    }
+  });
+}
+
+bool is_blocking_process(int pid, std::optional<LockTagType> lock_type) {
+  for (const PGPROC& process : std::span(ProcGlobal->allProcs, MaxBackends)) {
+    const uint32 wait_event = process.wait_event_info;
+    if (lock_type ? wait_event != (PG_WAIT_LOCK | *lock_type) : process.waitLock == nullptr)
+      continue;
+    ArrayType* array =
+        DatumGetArrayTypeP(DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(process.pid)));
+    const std::span pids(reinterpret_cast<const int32*>(ARR_DATA_PTR(array)),
+                         ArrayGetNItems(ARR_NDIM(array), ARR_DIMS(array)));
+    if (std::ranges::count(pids, pid) > 0) return true;
+  }
+  return false;
+}
+
+}  // namespace mpp
