@@ -7,6 +7,6 @@ elements.
 
 **Cause.** The engine hashes each list that it has folded, and `hashname()` ignores the collation.
 
-**Fix.** An expression that compares such names, composites or arrays with a list is searched linearly.
+**Fix.** An expression that compares such names, or values that contain a name, searches its lists linearly.
 
 **Test.** `tests/queries/test_hashed_equalities.py`: `test_list_of_names_obeys_its_collation`.

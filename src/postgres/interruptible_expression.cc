@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "postgres/nested_types.h"
+
 extern "C" {
 #include "catalog/pg_type.h"
 #include "executor/execExpr.h"
@@ -61,9 +63,10 @@ bool may_have_inconsistent_hash(Node* node, void* context) {
   if (IsA(node, ScalarArrayOpExpr)) {
     const auto* comparison = castNode(ScalarArrayOpExpr, node);
     const Oid type_oid = getBaseType(exprType(static_cast<Node*>(linitial(comparison->args))));
-    if (type_is_rowtype(type_oid) || type_is_array(type_oid) ||
-        (type_oid == NAMEOID && OidIsValid(comparison->inputcollid) &&
-         !get_collation_isdeterministic(comparison->inputcollid))) {
+    if (type_oid == NAMEOID
+            ? OidIsValid(comparison->inputcollid) &&
+                  !get_collation_isdeterministic(comparison->inputcollid)
+            : type_oid == RECORDOID || list_member_oid(list_nested_types(type_oid), NAMEOID)) {
       return true;
     }
   }

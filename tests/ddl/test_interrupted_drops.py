@@ -1,6 +1,7 @@
 """A drop that meets a lost data node leaks no rows, and blocks no work that needs no node."""
 
 import psycopg
+import pytest
 
 from harness import wait_until
 from harness.accounts import run_in_background
@@ -68,3 +69,14 @@ def test_autovacuum_keeps_an_orphan_during_an_outage(start_cluster):
     wait_until(lambda: "dropping orphan temp table" in cluster.coordinator.read_log())
     cluster.start()
     wait_until(lambda: not monitor.execute(STORED_BYTES).fetchone()[0])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the catalog names its storage")
+def test_dropped_database_frees_an_orphaned_temporary_table(start_cluster):
+    cluster = start_cluster(1, {"autovacuum": "off"})
+    cluster.execute("CREATE DATABASE staging")
+    cluster.connect(dbname="staging").execute(f"CREATE TEMP TABLE scratch AS {ROWS}")
+    cluster.coordinator.kill()
+    cluster.start()
+    cluster.execute("DROP DATABASE staging")
+    wait_until(lambda: not cluster.fetch_value(STORED_BYTES), timeout=10)

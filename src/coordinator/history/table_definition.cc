@@ -7,8 +7,8 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/query/analysis/nested_types.h"
 #include "postgres/catalog_rows.h"
+#include "postgres/nested_types.h"
 
 extern "C" {
 #include "access/transam.h"

@@ -1,6 +1,6 @@
 #include "coordinator/query/analysis/domain_checks.h"
 
-#include "coordinator/query/analysis/nested_types.h"
+#include "postgres/nested_types.h"
 
 extern "C" {
 #include "access/transam.h"

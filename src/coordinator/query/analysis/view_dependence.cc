@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/nested_types.h"
 #include "coordinator/query/analysis/zone_names.h"
+#include "postgres/nested_types.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/nested_types.h"
 #include "coordinator/query/binder/function_shippability.h"
+#include "postgres/nested_types.h"
 
 extern "C" {
 #include "catalog/pg_type.h"

@@ -1,4 +1,4 @@
-#include "coordinator/query/analysis/nested_types.h"
+#include "postgres/nested_types.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -18,7 +18,7 @@ List* list_nested_types(Oid type_oid) {
   foreach_oid(oid, oids) {
     HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(oid));
     if (tuple == nullptr) continue;
-    const auto* type = as<FormData_pg_type>(GETSTRUCT(tuple));
+    const auto* type = reinterpret_cast<Form_pg_type>(GETSTRUCT(tuple));
     add_type(type->typbasetype);
     add_type(get_element_type(oid));
     if (type->typtype == TYPTYPE_RANGE) add_type(get_range_subtype(oid));

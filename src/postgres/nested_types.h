@@ -1,6 +1,10 @@
 #pragma once
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "postgres/server.h"
+
+extern "C" {
+#include "nodes/pg_list.h"
+}
 
 namespace mpp {
 
