@@ -34,3 +34,12 @@ def test_view_is_refreshed_with_a_new_partition(connection):
         connection.execute("ALTER TABLE sales ATTACH PARTITION leaf DEFAULT")
         connection.execute("REFRESH MATERIALIZED VIEW totals")
     check_totals(connection)
+
+
+def test_clone_is_attached_after_the_base(connection):
+    connection.execute("CREATE TABLE sales (LIKE origin) PARTITION BY LIST (store_id)")
+    connection.execute(CREATE_VIEW)
+    with connection.transaction():
+        connection.execute("SELECT mpp.clone_table('origin', 'leaf')")
+        connection.execute("ALTER TABLE sales ATTACH PARTITION leaf DEFAULT")
+    check_totals(connection)

@@ -221,10 +221,11 @@ def draw_schema_change(generator: random.Random, is_partitioned: bool) -> tuple[
             ALTER TABLE facts ATTACH PARTITION old_facts FOR VALUES FROM (MINVALUE) TO (1000)""",
             "SELECT",
         )
-    column = generator.choice(["quantity", "amount", "customer_id"])
+    # No query tests this column for NULL. PostgreSQL would drop such a test, even in an older
+    # snapshot.
     return (
-        f"DELETE FROM facts WHERE {column} IS NULL; ALTER TABLE facts ALTER {column} SET NOT NULL",
-        f"ALTER TABLE facts ALTER {column} DROP NOT NULL",
+        "DELETE FROM facts WHERE quantity IS NULL; ALTER TABLE facts ALTER quantity SET NOT NULL",
+        "ALTER TABLE facts ALTER quantity DROP NOT NULL",
     )
 
 
