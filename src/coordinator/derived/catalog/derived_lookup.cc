@@ -146,8 +146,9 @@ std::optional<UnusableReason> find_unusable_reason(const DerivedTable& table, Sn
     return UnusableReason{*reason};
   if (!try_lock_relation(table.object_oid) || !try_lock_relation(table.storage_oid))
     return UnusableReason{"concurrently rebuilt, altered or dropped"};
+  // Release 0.3.0 has stored the rows of such a view. A build removes them and releases the base.
   if (auto reason = is_copy ? std::nullopt : find_dependence_reason(table.object_oid))
-    return UnusableReason{*reason};
+    return UnusableReason{*reason, table.is_valid};
   if (!table.is_valid) {
     const bool is_populated = RelationIsPopulated(OpenRelation(table.object_oid, NoLock).get());
     return UnusableReason{is_populated ? "not built" : "not populated", is_populated};
