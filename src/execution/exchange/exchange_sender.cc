@@ -7,11 +7,13 @@
 #include "common/error.h"
 #include "common/mutex.h"
 #include "execution/containers/batch_buffer.h"
+#include "execution/containers/spillable_batch.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
 #include "execution/exchange/row_splitter.h"
 #include "execution/operators/operators.h"
+#include "execution/pipeline/blocked_task_memory.h"
 
 namespace mpp {
 namespace {
@@ -19,6 +21,8 @@ namespace {
 // Rows are buffered until each receiver's share has this size in memory.
 constexpr size_t kBufferBytesPerReceiver = size_t{128} << 10;
 constexpr size_t kMaxBufferBytes = size_t{2} << 20;
+// The limit while BlockedTaskMemory is exhausted. Encoded batches are not joined then.
+constexpr size_t kMinBufferBytes = size_t{128} << 10;
 // Encoded batches are joined up to this size, so that most streams take one message and no credit.
 constexpr size_t kMinMessageBytes = size_t{256} << 10;
 constexpr size_t kMaxUnsentBytes = size_t{4} << 20;
@@ -37,6 +41,7 @@ struct SenderState {
   const ShardAssignment& shards;
   const ExchangeOperator& exchange;
   PlanNodeCounters& counters;
+  const QueryContext& query;
   // Input batches have the emitted columns first, then any other keys.
   size_t sent_column_count = 0;
   std::span<const NodeIndex> receivers;
@@ -93,19 +98,22 @@ class ExchangeWriter final : public PipelineWriter {
         min_message_bytes_(state.exchange.kind == ExchangeKind::kGather
                                ? 0
                                : std::min(kMinMessageBytes, kMaxUnsentBytes / partition_count_)),
-        unsent_rows_(partition_count_) {}
+        unsent_rows_(partition_count_),
+        blocked_memory_(*state.query.environment.memory_budget) {}
 
   void write(Batch batch) override {
+    is_memory_low_ = blocked_memory_.is_exhausted();
+    const size_t max_bytes = is_memory_low_ ? kMinBufferBytes : kMaxBufferBytes;
     // Very wide rows are sent in several messages, because the size of a message is limited.
-    while (batch.row_count > 1 && batch.get_byte_count() > kMaxBufferBytes) {
+    while (batch.row_count > 1 && batch.get_byte_count() > max_bytes) {
       const uint32_t row_count = batch.row_count / 2;
-      deferred_batches_.push_back(slice_rows(batch, row_count, batch.row_count - row_count));
+      deferred_batches_.emplace_back(slice_rows(batch, row_count, batch.row_count - row_count));
       batch = slice_rows(batch, 0, row_count);
     }
     state_.count_rows(batch.row_count);
     if (buffer_.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
     buffer_.append_batch(std::move(batch));
-    if (buffer_.get_byte_count() >= buffer_limit_bytes_) queue_buffer();
+    if (buffer_.get_byte_count() >= std::min(buffer_limit_bytes_, max_bytes)) queue_buffer();
   }
 
   void finish() override {
@@ -134,15 +142,32 @@ class ExchangeWriter final : public PipelineWriter {
       queue_buffer();
     }
     while (send_queued_rows()) {
+      blocked_memory_.release();
       if (deferred_batches_.empty()) return SinkState::kReady;
-      Batch batch = std::move(deferred_batches_.back());
+      Batch batch = deferred_batches_.back().take_rows();
       deferred_batches_.pop_back();
       write(std::move(batch));
+    }
+    // A stalled client can block the writer indefinitely.
+    if (!blocked_memory_.resize(count_held_bytes())) {
+      for (SpillableBatch& batch : deferred_batches_)
+        batch.spill_rows(state_.query.spill_directory);
+      blocked_memory_.resize(count_held_bytes());
     }
     return SinkState::kBlocked;
   }
 
  private:
+  [[nodiscard]] size_t count_held_bytes() const {
+    size_t byte_count =
+        buffer_.get_byte_count() + (local_batch_ ? local_batch_->get_byte_count() : 0);
+    for (const SpillableBatch& batch : deferred_batches_) byte_count += batch.get_memory_bytes();
+    for (const EncodedRows& rows : unsent_rows_) byte_count += rows.payload.capacity();
+    for (const QueuedMessage& message : messages_)
+      byte_count += message.rows.payload.capacity() + message.copy.capacity();
+    return byte_count;
+  }
+
   // Returns whether nothing remains queued.
   bool send_queued_rows() {
     if (local_batch_ && state_.local_queue->send(*local_batch_) != SendResult::kBlocked) {
@@ -232,7 +257,7 @@ class ExchangeWriter final : public PipelineWriter {
       EncodedRows& rows = unsent_rows_[index];
       const bool is_full =
           rows.payload.size() >= min_message_bytes_ || rows.row_count >= kMaxMessageRowCount;
-      if (rows.row_count > 0 && (is_last_ || is_full)) {
+      if (rows.row_count > 0 && (is_last_ || is_full || is_memory_low_)) {
         messages_.push_back({list_streams(index), std::exchange(rows, {})});
       }
     }
@@ -247,18 +272,21 @@ class ExchangeWriter final : public PipelineWriter {
   BatchBuffer buffer_;
   // By partition.
   std::vector<EncodedRows> unsent_rows_;
-  std::vector<Batch> deferred_batches_;
+  std::vector<SpillableBatch> deferred_batches_;
   std::chrono::steady_clock::time_point first_write_time_;
   // Rows are buffered only while nothing is queued, so each receiver has at most one message.
   std::list<QueuedMessage> messages_;
   std::optional<Batch> local_batch_;
+  // Covers all of the rows above while the writer is blocked.
+  BlockedTaskMemory blocked_memory_;
+  bool is_memory_low_ = false;
 };
 
 class SenderOperator final : public ExchangeSender {
  public:
   SenderOperator(const SliceContext& slice, const PlanNode& node)
       : state_{slice.query.plan->shards, std::get<ExchangeOperator>(node.operation),
-               slice.get_counters(node), node.output_columns.size()},
+               slice.get_counters(node), slice.query, node.output_columns.size()},
         input_(slice, node.children[0]) {
     const ExchangeOperator& exchange = state_.exchange;
     requirements_.columns = node.output_columns;

@@ -14,6 +14,7 @@ PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
       reader_(pipeline.source->create_reader()),
       writer_(pipeline.create_writer()),
       limiters_(pipeline.transform_factories.size() + 1),
+      blocked_memory_(*slice.query.environment.memory_budget),
       row_counts_(pipeline.steps.size()) {
   stages_.reserve(pipeline.transform_factories.size());
   for (const auto& create_transform : pipeline.transform_factories) {
@@ -37,13 +38,17 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
   do {
     const SinkState sink_state = writer_->flush();
     record_step(sink_step_index, 0);
-    if (sink_state == SinkState::kBlocked) return TaskResult::kBlocked;
+    if (sink_state == SinkState::kBlocked) {
+      reserve_pending_inputs();
+      return TaskResult::kBlocked;
+    }
+    blocked_memory_.release();
     if (is_writer_finished_) return TaskResult::kFinished;
 
     if (!pending_inputs_.empty()) {
       PendingInput input = std::move(pending_inputs_.back());
       pending_inputs_.pop_back();
-      push_batch(std::move(input));
+      push_batch(input.stage_index, input.rows.take_rows(), input.is_resumed);
       continue;
     }
     if (!reader_) {
@@ -55,7 +60,7 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
     record_step(0, result == ReadResult::kBatch ? batch.row_count : 0);
     if (result == ReadResult::kBlocked) return TaskResult::kBlocked;
     if (result == ReadResult::kBatch) {
-      push_batch({0, std::move(batch)});
+      push_batch(0, std::move(batch));
     } else {
       reader_.reset();
     }
@@ -68,19 +73,32 @@ void PipelineTask::limit_batch(size_t stage_index, Batch& batch) {
   const uint32_t row_count = limiters_[stage_index].count_fitting_rows(batch);
   if (row_count == batch.row_count) return;
   pending_inputs_.push_back(
-      {stage_index, slice_rows(batch, row_count, batch.row_count - row_count)});
+      {stage_index, SpillableBatch(slice_rows(batch, row_count, batch.row_count - row_count))});
   batch = slice_rows(batch, 0, row_count);
 }
 
-void PipelineTask::push_batch(PendingInput input) {
-  auto& [stage_index, batch, is_resumed] = input;
+void PipelineTask::reserve_pending_inputs() {
+  const auto try_reserving = [this] {
+    size_t byte_count = 0;
+    for (const PendingInput& input : pending_inputs_) byte_count += input.rows.get_memory_bytes();
+    return blocked_memory_.resize(byte_count);
+  };
+  if (pending_inputs_.empty() || try_reserving()) return;
+  for (PendingInput& input : pending_inputs_) {
+    // A transform may refer to the arrays of an input that it has seen.
+    if (!input.is_resumed) input.rows.spill_rows(slice_.query.spill_directory);
+  }
+  try_reserving();
+}
+
+void PipelineTask::push_batch(size_t stage_index, Batch batch, bool is_resumed) {
   for (; stage_index < stages_.size() && batch.row_count > 0; ++stage_index) {
     if (!std::exchange(is_resumed, false)) limit_batch(stage_index, batch);
     Batch output;
     const TransformResult result = stages_[stage_index]->transform(batch, output);
     record_step(stage_index + 1, output.row_count);
     if (result == TransformResult::kHasMoreOutput) {
-      pending_inputs_.push_back({stage_index, std::move(batch), true});
+      pending_inputs_.push_back({stage_index, SpillableBatch(std::move(batch)), true});
     } else if (result == TransformResult::kFinished) {
       pending_inputs_.clear();
       flushed_stage_count_ = std::max(flushed_stage_count_, stage_index + 1);
@@ -115,7 +133,7 @@ void PipelineTask::flush_next_stage() {
     record_step(stage_index + 1, output.row_count);
     if (!has_more_output) ++flushed_stage_count_;
     if (has_more_output || output.row_count > 0)
-      return push_batch({stage_index + 1, std::move(output)});
+      return push_batch(stage_index + 1, std::move(output));
   }
   is_writer_finished_ = true;
   writer_->finish();

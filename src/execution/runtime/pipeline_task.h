@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "common/batch_limiter.h"
+#include "execution/containers/spillable_batch.h"
+#include "execution/pipeline/blocked_task_memory.h"
 #include "execution/pipeline/pipeline.h"
 
 namespace mpp {
@@ -29,13 +31,15 @@ class PipelineTask {
   // Rows that wait for a transform, or for the sink if `stage_index` is the number of transforms.
   struct PendingInput {
     size_t stage_index;
-    Batch batch;
+    SpillableBatch rows;
     // The transform has seen the batch, and has more output for it.
     bool is_resumed = false;
   };
 
   TaskResult process_batches(TaskClock::time_point deadline);
-  void push_batch(PendingInput input);
+  // Charges the pending inputs of a blocked task to the budget, or spills them.
+  void reserve_pending_inputs();
+  void push_batch(size_t stage_index, Batch batch, bool is_resumed = false);
   // Cuts `batch` to kMaxBatchStringBytes, and queues the other rows.
   void limit_batch(size_t stage_index, Batch& batch);
   void record_step(size_t step_index, uint32_t row_count);
@@ -53,6 +57,7 @@ class PipelineTask {
   std::vector<BatchLimiter> limiters_;
   // A stack, with ascending stage indexes.
   std::vector<PendingInput> pending_inputs_;
+  BlockedTaskMemory blocked_memory_;
   // By step; not yet added to the shared counters.
   std::vector<uint64_t> row_counts_;
   TaskClock::time_point step_start_;

@@ -4,16 +4,25 @@
 
 namespace mpp {
 
+BatchStore::BatchStore(size_t max_memory_bytes)
+    : max_memory_bytes_(max_memory_bytes),
+      reservation_(std::make_unique<MemoryReservation>(get_session_memory_budget())) {}
+
 void BatchStore::add_batch(const Batch& batch) {
-  if (byte_count_ < max_memory_bytes_) {
-    memory_batches_.push_back(batch);
-  } else {
-    if (!file_) file_ = SpillFile::create(make_session_spill_directory());
+  // A batch without columns must count too, and so must the headers of a batch with one row.
+  const size_t new_byte_count = byte_count_ + batch.get_byte_count() + batch.row_count +
+                                batch.columns.size() * sizeof(Vector);
+  if (!file_ && (byte_count_ >= max_memory_bytes_ || !reservation_->resize(new_byte_count))) {
+    reservation_->resize(byte_count_);
+    file_ = SpillFile::create(make_session_spill_directory());
+  }
+  if (file_) {
     file_->write_batch(batch);
+  } else {
+    memory_batches_.push_back(batch);
   }
   ++batch_count_;
-  // A batch without columns must count too, and so must the headers of a batch with one row.
-  byte_count_ += batch.get_byte_count() + batch.row_count + batch.columns.size() * sizeof(Vector);
+  byte_count_ = new_byte_count;
 }
 
 bool BatchStore::read_batch(size_t index, Batch& batch) const {

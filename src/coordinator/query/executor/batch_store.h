@@ -3,14 +3,16 @@
 #include <memory>
 #include <vector>
 
+#include "execution/memory_budget.h"
 #include "execution/spill_file.h"
 
 namespace mpp {
 
-// A sequence of batches in the session. Those beyond `max_memory_bytes` are in a temporary file.
+// A sequence of batches in the session. Those beyond `max_memory_bytes`, or beyond the budget that
+// all sessions share, are in a temporary file.
 class BatchStore {
  public:
-  explicit BatchStore(size_t max_memory_bytes) : max_memory_bytes_(max_memory_bytes) {}
+  explicit BatchStore(size_t max_memory_bytes);
 
   void add_batch(const Batch& batch);
   [[nodiscard]] size_t get_batch_count() const { return batch_count_; }
@@ -23,6 +25,7 @@ class BatchStore {
   size_t batch_count_ = 0;
   size_t byte_count_ = 0;
   std::vector<Batch> memory_batches_;
+  std::unique_ptr<MemoryReservation> reservation_;
   std::unique_ptr<SpillFile> file_;
 };
 
