@@ -229,7 +229,8 @@ void request_utility_confirmation(PlannedStmt* plan) {
   // These change files or another server before their commit, which must then not be refused.
   if ((IsA(statement, DropTableSpaceStmt) || IsA(statement, CreateTableSpaceStmt) ||
        IsA(statement, DropdbStmt) || IsA(statement, AlterDatabaseStmt) ||
-       IsA(statement, CreateSubscriptionStmt) || IsA(statement, DropSubscriptionStmt)) &&
+       IsA(statement, CreateSubscriptionStmt) || IsA(statement, AlterSubscriptionStmt) ||
+       IsA(statement, DropSubscriptionStmt)) &&
       synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH) {
     call_cpp(require_commit_quorum);
   }

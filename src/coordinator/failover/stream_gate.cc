@@ -17,11 +17,15 @@
 #include "transaction/failover/coordinator_state.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "access/xlog.h"
+#include "catalog/pg_subscription_rel.h"
 #include "libpq/auth.h"
+#include "replication/logicalworker.h"
 #include "replication/walreceiver.h"
 #include "replication/walsender.h"
 #include "replication/walsender_private.h"
+#include "replication/worker_internal.h"
 #include "storage/fd.h"
 #include "storage/procnumber.h"
 #include "utils/guc.h"
@@ -50,6 +54,7 @@ std::span<Stream> streams;
 ClientAuthentication_hook_type previous_client_authentication;
 WalReceiverFunctionsType receiver_functions;
 walrcv_connect_fn connect_receiver;
+walrcv_endstreaming_fn end_receiver_stream;
 void (*report_connection_failure)();
 
 // The startup process requests a stream only after it has replayed all WAL that the standby has.
@@ -66,6 +71,21 @@ WalReceiverConn* connect_with_origin(const char* parameters, bool is_replication
   if (connection != nullptr && AmWalReceiverProcess() && access(kEditedNodesMarkerName, F_OK) == 0)
     durable_unlink(kEditedNodesMarkerName, ERROR);
   return connection;
+}
+
+// A table's synchronization worker records that it is done, ends its stream, drops its slot on the
+// publisher, and only then commits. That commit can be refused, or lost in a promotion, and no
+// later worker could continue without the slot.
+void end_stream_and_commit(WalReceiverConn* connection, TimeLineID* next_timeline) {
+  end_receiver_stream(connection, next_timeline);
+  if (!IsLogicalWorker() || !am_tablesync_worker() || !IsTransactionState() ||
+      MyLogicalRepWorker->relstate != SUBREL_STATE_SYNCDONE) {
+    return;
+  }
+  CommitTransactionCommand();
+  // A termination ends the wait for the standby.
+  CHECK_FOR_INTERRUPTS();
+  StartTransactionCommand();
 }
 
 // Returns the stream's token, or 0. Throws if the connection must be refused.
@@ -153,6 +173,8 @@ void initialize_stream_gate(void (*on_connection_failure)()) {
   load_file("libpqwalreceiver", false);
   receiver_functions = *std::exchange(WalReceiverFunctions, &receiver_functions);
   connect_receiver = std::exchange(receiver_functions.walrcv_connect, connect_with_origin);
+  end_receiver_stream =
+      std::exchange(receiver_functions.walrcv_endstreaming, end_stream_and_commit);
 }
 
 uint64_t get_stream_token() { return own_token; }
