@@ -14,6 +14,7 @@
 #include "coordinator/access/prefetch/row_prefetch.h"
 #include "coordinator/access/prefetch/target_join_order.h"
 #include "coordinator/access/size_functions.h"
+#include "coordinator/access/statement_snapshot.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
@@ -187,6 +188,7 @@ bool check_permissions(List* range_table, List* permissions, bool should_report_
 
 void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
+  renew_outdated_snapshot(query);
   register_held_snapshots();
   prepare_past_query(*query);
   note_partition_reads(*query);
