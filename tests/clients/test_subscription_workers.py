@@ -210,3 +210,21 @@ def test_two_phase_subscription_stalls(cluster):
     publisher.execute("BEGIN; INSERT INTO accounts VALUES (0, 1); PREPARE TRANSACTION 'x'")
     publisher.execute("COMMIT PREPARED 'x'")
     wait_until(lambda: cluster.fetch_value("SELECT sum(amount) FROM accounts") == 1)
+
+
+def test_apply_worker_locks_a_checked_table_before_its_row(cluster):
+    table = "CREATE TABLE customers (id int PRIMARY KEY, email text, tier int)"
+    publisher = connect_publisher(cluster)
+    publisher.execute(f"{table}; INSERT INTO customers VALUES (1, 'a', 0), (2, 'b', 0)")
+    cluster.execute(f"{table} WITH (mpp.replicated)")
+    cluster.execute("CREATE UNIQUE INDEX ON customers (lower(email))")
+    create_subscription(cluster, "disable_on_error")
+    state = "SELECT srsubstate FROM pg_subscription_rel WHERE srrelid = 'customers'::regclass"
+    wait_until(lambda: cluster.fetch_value(state) == "r")
+
+    client = cluster.connect()
+    client.execute("BEGIN; UPDATE customers SET tier = 1 WHERE id = 1")
+    publisher.execute("UPDATE customers SET email = 'new' WHERE id = 2")
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+    client.execute("UPDATE customers SET tier = 1 WHERE id = 2; COMMIT")
+    wait_until(lambda: cluster.fetch_value("SELECT email FROM customers WHERE id = 2") == "new")

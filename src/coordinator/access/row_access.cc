@@ -16,6 +16,7 @@
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "pgstat.h"
@@ -300,14 +301,37 @@ bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapsh
   });
 }
 
-// Only WHERE CURRENT OF scans by ctid, and its cursor has locked the row.
+// Only WHERE CURRENT OF and currtid2() fetch by ctid.
 bool is_item_pointer_valid(TableScanDesc /*scan*/, ItemPointer item_pointer) {
   return ItemPointerIsValid(item_pointer);
+}
+
+// Returns the newest version of the row, or `locator` if the row is deleted.
+int64_t find_newest_version(RowCache& cache, int64_t locator) {
+  get_write_buffers().flush_all();
+  const ShardId shard_id = get_locator_shard(locator);
+  RowResult last = cache.read_last_version(locator);
+  while (last.status == RowStatus::kBlocked && settle_if_finished(last.gxid, locator))
+    last = cache.read_last_version(locator);
+  if (last.status == RowStatus::kOk || last.status == RowStatus::kBlocked)
+    return make_row_locator(shard_id, last.row_id);
+  // A version that cleanup has removed has no origin, and nothing leads to its successor.
+  if (last.status == RowStatus::kDeleted && last.origin != kInvalidRowId) return locator;
+  throw Error(sqlstate::kFeatureNotSupported,
+              "cannot find the newest version of this row of a distributed table",
+              "The row has moved to another shard, or cleanup has removed the version.",
+              "Identify the row by its key.");
 }
 
 void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
   call_cpp([&] {
     RowCache& cache = get_row_cache(scan->rs_rd);
+    // WHERE CURRENT OF has its statement's snapshot, whereas currtid2() takes a new one.
+    if (scan->rs_snapshot->active_count == 0) {
+      *item_pointer = make_item_pointer(find_newest_version(
+          cache, get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer)));
+      return;
+    }
     // The ctid may be that of a cursor which reads a replaced storage.
     for (Snapshot snapshot : list_reader_snapshots(scan->rs_rd)) {
       if (find_replaced_storage(cache.get_table().schema.storage_id, snapshot))
@@ -437,16 +461,45 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
   return outcome;
 }
 
+// Returns false if SKIP LOCKED must skip the row, and throws if NOWAIT must fail. Keeps no lock.
+bool probe_row_lock(Relation relation, int64_t locator, const LockRequest& request) {
+  struct ProbeResult {
+    TM_Result status;
+  };
+  get_write_buffers().flush_all();
+  try {
+    run_in_subtransaction([&] {
+      TM_FailureData failure;
+      throw ProbeResult{lock_version(relation, get_row_cache(relation), locator, request, failure)};
+    });
+  } catch (const ProbeResult& result) {
+    return result.status != TM_WouldBlock;
+  }
+  pg_unreachable();
+}
+
+// The lock of a table with a checked index precedes those of its rows, because a writer holds it
+// while it waits for a row. Returns false if the row is skipped.
+bool lock_table_before_row(Relation relation, int64_t locator, const LockRequest& request) {
+  if (request.mode == RowLockMode::kKeyShare || try_lock_checked_table(relation)) return true;
+  if (request.wait_policy != LockWaitBlock && !probe_row_lock(relation, locator, request))
+    return false;
+  lock_checked_table(relation);
+  return true;
+}
+
 TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snapshot*/,
                    TupleTableSlot* slot, CommandId command_id, LockTupleMode mode,
                    LockWaitPolicy wait_policy, uint8 flags, TM_FailureData* failure) {
   return call_cpp([&] {
-    RowCache& cache = get_row_cache(relation);
-    int64_t locator = get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
+    int64_t locator =
+        get_write_buffers().resolve_item_pointer(*describe_table(relation), *item_pointer);
     const LockRequest request{.mode = static_cast<RowLockMode>(mode),
                               .command_id = command_id,
                               .wait_policy = wait_policy,
                               .follows_updates = (flags & TUPLE_LOCK_FLAG_FIND_LAST_VERSION) != 0};
+    if (!lock_table_before_row(relation, locator, request)) return TM_WouldBlock;
+    RowCache& cache = get_row_cache(relation);
     const TM_Result result = mode == LockTupleKeyShare
                                  ? lock_key(relation, cache, locator, request, slot, *failure)
                                  : lock_last_version(relation, cache, locator, request, *failure);

@@ -139,6 +139,13 @@ class RowLocker {
     }
   }
 
+  [[nodiscard]] bool may_have_successor(const StoredVersion& version) const {
+    return version.deleter != kInvalidGxid ||
+           (options_.follows_own_updates && gxid_ != kInvalidGxid &&
+            version.segment->versions.find_undecided_deleter(version.identity.position, gxid_) ==
+                gxid_);
+  }
+
   // Finds the requested rows, and the newest versions of those that are deleted.
   void find_all_versions(NodeStore::Lock& lock) MPP_REQUIRES(store_) {
     const RowIdSet row_ids(row_ids_);
@@ -151,9 +158,9 @@ class RowLocker {
       bool is_complete = true;
       std::vector<RowId> needed_origins;
       for (const auto& [row_id, version] : versions_.by_row_id) {
-        const bool is_deleted = version.deleter != kInvalidGxid;
+        const bool is_deleted = may_have_successor(version);
         is_complete &= !is_deleted || origins.contains(version.identity.origin);
-        if (is_deleted && transaction_.snapshot.is_finished(version.deleter))
+        if (version.deleter != kInvalidGxid && transaction_.snapshot.is_finished(version.deleter))
           is_complete &= std::exchange(min_creator, kInvalidGxid) == kInvalidGxid;
         // Rows are being deleted while the probes run, so the last attempt covers them all.
         if (is_deleted || attempt > 0) needed_origins.push_back(version.identity.origin);
@@ -194,7 +201,7 @@ class RowLocker {
     const StoredVersion* version = &entry->second;
     const StoredVersion* newest = version;
     if (const auto later = versions_.newest_by_origin.find(version->identity.origin);
-        version->deleter != kInvalidGxid && later != versions_.newest_by_origin.end() &&
+        may_have_successor(*version) && later != versions_.newest_by_origin.end() &&
         later->second.identity.row_id > row_id) {
       newest = &later->second;
     }

@@ -353,11 +353,15 @@ class CheckedTable {
 // A caller keeps its own reference, because an index's function may abort a subtransaction.
 std::map<StorageId, std::shared_ptr<CheckedTable>> checked_tables;
 
+bool has_checked_index(Relation table) {
+  return table->rd_rel->relhasindex && is_distributed_table(table) &&
+         describe_table(table)->has_checked_index;
+}
+
 // Returns null if the table has no checked index.
 std::shared_ptr<CheckedTable> lock_table(Relation table) {
-  if (!table->rd_rel->relhasindex || !is_distributed_table(table)) return nullptr;
+  if (!has_checked_index(table)) return nullptr;
   const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table);
-  if (!descriptor->has_checked_index) return nullptr;
   const StorageId storage_id = descriptor->schema.storage_id;
   if (!checked_tables.contains(storage_id)) {
     call_postgres(
@@ -371,6 +375,13 @@ std::shared_ptr<CheckedTable> lock_table(Relation table) {
 
 bool lock_checked_table(Relation table) { return lock_table(table) != nullptr; }
 
+bool try_lock_checked_table(Relation table) {
+  return !has_checked_index(table) || call_postgres([&] {
+    return ConditionalLockDatabaseObject(RelationRelationId, RelationGetRelid(table), 0,
+                                         ExclusiveLock);
+  });
+}
+
 void lock_checked_tables(const EState& executor) {
   if ((executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
   foreach_ptr(ResultRelInfo, target, executor.es_opened_result_relations) {
@@ -378,8 +389,7 @@ void lock_checked_tables(const EState& executor) {
   }
   if (executor.es_rowmarks == nullptr) return;
   for (const ExecRowMark* mark : std::span(executor.es_rowmarks, executor.es_range_table_size)) {
-    if (mark != nullptr && mark->markType <= ROW_MARK_NOKEYEXCLUSIVE &&
-        mark->waitPolicy == LockWaitBlock) {
+    if (mark != nullptr && mark->markType <= ROW_MARK_SHARE && mark->waitPolicy == LockWaitBlock) {
       lock_table(mark->relation);
     }
   }

@@ -16,9 +16,11 @@ namespace mpp {
 
 // Waits for the table's other writers if it has a checked index, and returns whether it has.
 bool lock_checked_table(Relation table);
-// Calls lock_checked_table() for the tables in which a statement will change or exclusively lock
-// rows. A writer that waited only after locking a row could deadlock with the one that it waits
-// for.
+// Returns false instead of waiting, and true otherwise.
+bool try_lock_checked_table(Relation table);
+// Calls lock_checked_table() for the tables in which a statement will change rows, or wait for a
+// row lock other than FOR KEY SHARE. A writer that waited only after locking a row could deadlock
+// with the one that it waits for.
 void lock_checked_tables(const EState& executor);
 
 // Called for each version that a command updates or deletes. Returns lock_checked_table().

@@ -423,6 +423,11 @@ void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
     if (row_mark.prti != static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks))->rowmark->prti)
       return;
     if (!is_distributed_table(row_mark.relation)) continue;
+    // Such a statement takes the table's lock at its first row that is not locked.
+    if (row_mark.waitPolicy != LockWaitBlock &&
+        describe_table(row_mark.relation)->has_checked_index) {
+      return;
+    }
     // RowMarkType lists the modes from the strongest to the weakest.
     const auto mode = static_cast<RowLockMode>(ROW_MARK_KEYSHARE - row_mark.markType);
     plan.ctid_column = mark->ctidAttNo;
