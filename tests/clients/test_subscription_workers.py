@@ -5,6 +5,7 @@ import pytest
 
 from harness import wait_until
 from harness.accounts import run_in_background
+from harness.subscriptions import block_event_inserts
 
 ROW_COUNT = 1000
 
@@ -56,14 +57,7 @@ def update_and_clean(cluster):
 def start_blocked_copy(cluster, options="enabled = true"):
     """Subscribes to `events`, whose initial copy then waits until the returned session ends."""
     connect_publisher(cluster).execute("CREATE TABLE events AS SELECT 1 AS id")
-    cluster.execute("""
-        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
-            AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
-        CREATE TRIGGER wait_for_lock BEFORE INSERT ON events
-            FOR EACH ROW EXECUTE FUNCTION wait_for_lock();
-        ALTER TABLE events ENABLE ALWAYS TRIGGER wait_for_lock""")
-    lock_holder = cluster.connect()
-    lock_holder.execute("SELECT pg_advisory_lock(1)")
+    lock_holder = block_event_inserts(cluster)
     create_subscription(cluster, options)
     wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE objid = 1 AND NOT granted"))
     return lock_holder

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness import run_mppctl, wait_until
+from harness.subscriptions import block_event_inserts
 
 SETTINGS = {
     "wal_level": "logical",
@@ -27,15 +28,8 @@ def test_table_becomes_ready(start_cluster, fault):
     cluster = start_cluster(3, SETTINGS)
     standby = cluster.add_standby()
     wait_until(lambda: cluster.fetch_value("SELECT state FROM mpp.standby") == "attached")
-    cluster.execute("""
-        CREATE TABLE events (id int);
-        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
-            AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
-        CREATE TRIGGER wait_for_lock BEFORE INSERT ON events
-            FOR EACH ROW EXECUTE FUNCTION wait_for_lock();
-        ALTER TABLE events ENABLE ALWAYS TRIGGER wait_for_lock""")
-    lock_holder = cluster.connect()
-    lock_holder.execute("SELECT pg_advisory_lock(1)")
+    cluster.execute("CREATE TABLE events (id int)")
+    lock_holder = block_event_inserts(cluster)
     source = publisher.get_connection_string(password=publisher.connect().info.password)
     cluster.execute(f"CREATE SUBSCRIPTION s CONNECTION $${source}$$ PUBLICATION p")
     wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE objid = 1 AND NOT granted"))
