@@ -7,7 +7,8 @@ a random one replaced the only other copy, in `pgpass`.
 
 **Cause.** `start_cluster` generated whatever was absent, although data directories existed.
 
-**Fix.** Both are errors before any change. With `--config`, each setting of the last run must be given again. `pgpass` keeps another
+**Fix.** Both are errors before any change. With `--config`, each setting of the last run must be given again. An old or truncated
+configuration looks like an edit, so there only the absence of `mpp.history_retention` is refused. `pgpass` keeps another
 password until the start has logged in. A missing secret beside running servers is an error too, and so is a `postgresql.conf` that has lost
 its `include` line, with which a plain server would have accepted commits.
 

@@ -1,5 +1,7 @@
 """A cluster directory that has lost a file is not taken for a new one."""
 
+import re
+
 import pytest
 
 from harness import run_mppctl
@@ -25,6 +27,13 @@ def test_start_without_the_stored_configuration_keeps_the_settings(cluster, tmp_
     assert "mpp.history_retention = '7d'" in get_mppctl_error(*arguments)
     run_mppctl(*arguments, "--set=mpp.history_retention=7d")
     assert cluster.fetch_value("SHOW mpp.history_retention") == "7d"
+
+
+def test_configuration_that_has_lost_the_retention_is_refused(cluster):
+    path = cluster.directory / "cluster.toml"
+    path.write_text(re.sub(r".*history_retention.*\n", "", path.read_text()))
+    assert "mpp.history_retention = '7d'" in get_mppctl_error("start", "--dir", cluster.directory)
+    run_mppctl("start", "--dir", cluster.directory, "--set=mpp.history_retention=0")
 
 
 def test_missing_or_wrong_password_does_not_replace_the_valid_one(cluster):

@@ -22,19 +22,23 @@ void check_config_is_not_lost(const fs::path& directory) {
   }
 }
 
-void check_settings_are_not_lost(const ClusterConfig& config, const std::vector<Server>& servers,
-                                 const Runtime& runtime) {
+void check_settings_are_not_lost(const ClusterConfig& config, bool has_stored_config,
+                                 const std::vector<Server>& servers, const Runtime& runtime) {
   for (const Server& server : servers) {
+    if (has_stored_config && !server.get_node().is_coordinator()) continue;
     const fs::path path = server.get_data_directory() / kSettingsFileName;
     const Settings settings = compute_settings(config, server.get_node(), runtime);
     const std::string text = read_file(path).value_or("");
     for (const std::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
       const std::string name(line.substr(0, line.find(' ')));
-      if (name == "#" || name == mpp::kServerLocationSetting || settings.contains(name)) continue;
+      if (name == "#" || name == mpp::kServerLocationSetting || settings.contains(name) ||
+          (has_stored_config && name != "mpp.history_retention"))
+        continue;
       throw_error(
-          "the cluster directory has no file \"{}\", and node \"{}\" has last run with {}; repeat "
-          "that with --set, or remove it from \"{}\"",
-          kConfigFileName, server.get_node().name, line, path.string());
+          "node \"{}\" has last run with {}, which the configuration lacks; file \"{}\" may be "
+          "lost "
+          "or old, so give that setting with --set, or remove it from \"{}\"",
+          server.get_node().name, line, kConfigFileName, path.string());
     }
   }
 }

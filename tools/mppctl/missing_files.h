@@ -11,10 +11,11 @@ namespace mppctl {
 // Call if the directory has no stored configuration. Throws if it has a configured server.
 void check_config_is_not_lost(const fs::path& directory);
 
-// Call if the directory has no stored configuration. Throws if one of `servers` has last run with a
-// setting that `config` lacks.
-void check_settings_are_not_lost(const ClusterConfig& config, const std::vector<Server>& servers,
-                                 const Runtime& runtime);
+// Throws if one of `servers` has last run with a setting that `config` lacks. A stored
+// configuration may have been edited, so with one, that holds only for a setting whose loss deletes
+// data.
+void check_settings_are_not_lost(const ClusterConfig& config, bool has_stored_config,
+                                 const std::vector<Server>& servers, const Runtime& runtime);
 
 // Throws if `config` has no password or secret, its file is missing, and one of `servers` depends
 // on the previous value.

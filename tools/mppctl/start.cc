@@ -276,7 +276,7 @@ void start_servers(const Options& options, bool may_repeat) {
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
   LaunchContext context = make_launch_context(config, directory, options, *lock);
-  if (!stored) check_settings_are_not_lost(config, local_servers, context.runtime);
+  check_settings_are_not_lost(config, stored.has_value(), local_servers, context.runtime);
 
   const std::optional<Server> standby =
       extract_unattached_standby(config, directory, options, servers);
