@@ -75,11 +75,15 @@ def test_random_filter_keeps_all_joined_rows_of_a_row_or_none(orders, seed):
         assert orders.assert_same_result(query) == [(str(LINES_PER_ORDER),)]
 
 
-def test_random_filter_of_a_lateral_subquery_applies_to_the_outer_row(orders):
-    orders.assert_same_result(
-        """SELECT DISTINCT count(*) FROM orders,
-          LATERAL (SELECT FROM lines WHERE order_id = id AND weight > random()) GROUP BY id"""
-    )
+@pytest.mark.parametrize(
+    "from_clause",
+    [
+        "orders, LATERAL (SELECT FROM lines WHERE order_id = id AND weight > random())",
+        f"({JOINED_ROWS}), LATERAL (SELECT WHERE weight > random())",
+    ],
+)
+def test_random_filter_of_a_lateral_subquery_applies_to_the_outer_row(orders, from_clause):
+    orders.assert_same_result(f"SELECT DISTINCT count(*) FROM {from_clause} GROUP BY id")
 
 
 def test_random_filter_precedes_the_deduplication_of_a_union(orders):

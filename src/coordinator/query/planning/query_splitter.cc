@@ -187,15 +187,20 @@ void mark_filtered_subqueries(Query* query, SplitResult& result) {
     if (subquery != nullptr && call_cpp([&] { return may_absorb_volatile_filter(subquery); }))
       result.filtered_subqueries = lappend(result.filtered_subqueries, subquery);
   };
-  const bool is_filtered = list_member_ptr(result.filtered_subqueries, query) ||
-                           call_cpp([&] { return has_movable_volatile_filter(query); });
+  const auto has_filter = [](Node* node, Index) {
+    return IsA(node, Query) && has_movable_volatile_filter(as<Query>(node));
+  };
+  bool is_filtered = list_member_ptr(result.filtered_subqueries, query) ||
+                     call_cpp([&] { return has_movable_volatile_filter(query); });
+  // The filter of a LATERAL subquery can read the other entries.
+  foreach_node(RangeTblEntry, entry, query->rtable) {
+    is_filtered |=
+        entry->lateral && call_cpp([&] { return has_descendant(entry->subquery, has_filter); });
+  }
   foreach_node(RangeTblEntry, entry, query->rtable) {
     if (is_filtered) mark_subquery(entry->subquery);
   }
   // Any subquery can read a CTE.
-  const auto has_filter = [](Node* node, Index) {
-    return IsA(node, Query) && has_movable_volatile_filter(as<Query>(node));
-  };
   foreach_node(CommonTableExpr, cte, query->cteList) {
     const bool may_be_inlined =
         cte->ctematerialized == CTEMaterializeNever ||
