@@ -10,7 +10,7 @@
 
 **Fix.** A view with several sources, or with a function that may run a query, needs the reader's own privileges on its sources. A function
 that runs as another role reads no past table. Policies are classified by `analyze_node()`. Requiring `SELECT` behind every view was
-rejected: a view of one table decides by each row's own values, as an accepted policy does. A write that a rule turns into a query raises 25006.
+rejected: a view of one table decides by each row's own values, as an accepted policy does.
 
 **Test.** `tests/transactions/test_past_access.py`: `deleted_permission_stays_revoked`, `view_that_restores_no_permission_can_be_read`,
 `policy_with_a_builtin_query_is_refused`.

@@ -240,10 +240,6 @@ void prepare_past_query(QueryDesc& query) {
   if (!is_reading_past()) return;
   PlannedStmt* plan = query.plannedstmt;
   if (!CommandIsReadOnly(plan)) refuse_write(CreateCommandName(as_node(plan)));
-  // A rule can turn a write into a query with its owner's privileges.
-  foreach_node(RTEPermissionInfo, permission, plan->permInfos) {
-    if ((permission->requiredPerms & ~ACL_SELECT) != 0) refuse_write("a write with a rule");
-  }
   if (query.dest != nullptr && query.dest->mydest == DestIntoRel) refuse_write("CREATE TABLE AS");
   // This refuses functions that write without a statement, such as nextval().
   prevent_past_writes();
