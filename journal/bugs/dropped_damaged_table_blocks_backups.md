@@ -8,7 +8,7 @@ failing on that file until the automatic snapshots expired, and nothing named th
 **Cause.** The snapshots retain the old storage, which backups and splits read like any other.
 
 **Fix.** If an error of `mppctl` names a retired storage, it lists the snapshots that retain it and says how to drop them. The
-manual's procedure has that step. The commands still fail until then, because each way to go on loses data that the operator has not given up:
+manual has that step. The commands still fail until then, because each way to go on loses data that the operator has not given up:
 
 | Option | Why it was rejected |
 |---|---|
