@@ -35,8 +35,37 @@ Datum make_bytea(const std::string& bytes) {
   });
 }
 
+// A part on the node's own file system must leave room for WAL, and for inserts.
+void check_free_space(const fs::path& directory, uint64_t byte_count) {
+  struct stat target;
+  struct stat data_directory;
+  check_file_operation(stat(directory.c_str(), &target) == 0 && stat(".", &data_directory) == 0,
+                       "find", directory);
+  const uint64_t free_bytes = fs::space(directory).available;
+  if (target.st_dev == data_directory.st_dev &&
+      free_bytes < byte_count + 2 * get_reserved_disk_bytes()) {
+    throw_error(sqlstate::kDiskFull,
+                "the disk of \"{}\" has {} free bytes, but the backup needs {} beyond twice "
+                "mpp.reserved_disk_space",
+                directory.string(), free_bytes, byte_count);
+  }
+}
+
 // Uses the snapshot of the calling REPEATABLE READ transaction.
 void write_records(const fs::path& path) {
+  // COPY adds 18 bytes to each value.
+  const int64_t byte_count = call_postgres([] {
+    SPI_connect();
+    SPI_execute("SELECT coalesce(sum(octet_length(value) + 18), 0) FROM mpp_internal.records",
+                false, 0);
+    bool is_null = false;
+    const int64_t sum =
+        DatumGetInt64(SPI_getbinval(SPI_tuptable->vals[0], SPI_tuptable->tupdesc, 1, &is_null));
+    SPI_finish();
+    return sum;
+  });
+  // The part also gets a filtered copy of the file.
+  check_free_space(path.parent_path(), 2 * byte_count);
   call_postgres([&] {
     SPI_connect();
     SPI_execute(psprintf("COPY mpp_internal.records TO %s (FORMAT binary)",
@@ -56,22 +85,6 @@ Datum begin_part(FunctionCallInfo call) {
   const std::set<ShardId> shard_ids(values, values + value_count);
   return make_bytea(
       serialize(begin_backup_part(get_text_argument(call, 0), shard_ids, write_records)));
-}
-
-// A part on the node's own file system must leave room for WAL, and for inserts.
-void check_free_space(const fs::path& directory, uint64_t byte_count) {
-  struct stat target;
-  struct stat data_directory;
-  check_file_operation(stat(directory.c_str(), &target) == 0 && stat(".", &data_directory) == 0,
-                       "find", directory);
-  const uint64_t free_bytes = fs::space(directory).available;
-  if (target.st_dev == data_directory.st_dev &&
-      free_bytes < byte_count + 2 * get_reserved_disk_bytes()) {
-    throw_error(sqlstate::kDiskFull,
-                "the disk of \"{}\" has {} free bytes, but the backup needs {} beyond twice "
-                "mpp.reserved_disk_space",
-                directory.string(), free_bytes, byte_count);
-  }
 }
 
 Datum store_file(FunctionCallInfo call) {

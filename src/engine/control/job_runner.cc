@@ -279,6 +279,13 @@ void JobRunner::apply_result(const RunningJob& job) {
     case JobKind::kLeaderChange:
       return editor_.change_leader(job.shard_id, job.node_index);
     case JobKind::kRecovery:
+      if (job.is_takeover && job.lost_shard) {
+        for (const ReplicaLocation replica : job.lost_shard->replicas) {
+          environment_.log_event(
+              fmt::format("removing the replica of {} on data node \"{}\", because it is damaged",
+                          describe_shard(job.shard_id), options_.nodes[replica.node_index].name));
+        }
+      }
       return editor_.replace_replicas(job.shard_id, {job.node_index, job.replica_id});
   }
 }
@@ -319,6 +326,17 @@ size_t JobRunner::count_transfers(NodeIndex node_index) const {
   return std::ranges::count_if(jobs_, [&](const ShardJob& job) {
     return job.kind != JobKind::kLeaderChange && involves_node(job, node_index);
   });
+}
+
+bool JobRunner::must_wait_for_space(const ShardJob& job, NodeIndex node_index) const {
+  uint64_t claimed_bytes = 0;
+  for (const ShardJob& other : jobs_) {
+    if (other.kind == JobKind::kSplit ? involves_node(other, node_index)
+                                      : other.node_index == node_index)
+      claimed_bytes += other.byte_count;
+  }
+  return claimed_bytes > 0 && job.byte_count > 0 &&
+         claimed_bytes + job.byte_count > monitor_.get_node(node_index).report.free_disk_bytes;
 }
 
 std::set<NodeIndex> JobRunner::list_failing_nodes() const {

@@ -26,6 +26,8 @@ struct ShardJob {
   bool keeps_damaged_files = false;
   bool removes_obsolete_files = false;
   std::vector<SplitPart> parts;
+  // An upper bound for the size of the files that the job writes on each of its nodes.
+  uint64_t byte_count = 0;
   // The shard's commits are slow anyway, so the first wait for the lock is longer.
   bool is_urgent = false;
   // The request of a recovery, without its `replica`.
@@ -66,6 +68,9 @@ class JobRunner {
                              std::optional<NodeIndex> node_index = {}) const;
   // Returns the number of copies and splits that read or write on the node.
   [[nodiscard]] size_t count_transfers(NodeIndex node_index) const;
+  // Returns whether the node's disk has no room for `job` beside the copies and splits that write
+  // there. They would share the free space and all fail, although each may fit by itself.
+  [[nodiscard]] bool must_wait_for_space(const ShardJob& job, NodeIndex node_index) const;
   // Returns the nodes to which a copy has been failing for ControlOptions::repair_delay.
   [[nodiscard]] std::set<NodeIndex> list_failing_nodes() const;
   // Returns the reason of a failure that no success has followed, or an empty string.

@@ -403,6 +403,15 @@ void ShardController::start_split(const Shard& shard) {
     if (!is_healthy(shard.id, replica) ||
         jobs_.count_transfers(replica.node_index) >= kMaxTransferCount)
       return;
+    job.byte_count = std::max(job.byte_count, get_status(shard.id, replica).byte_count);
+  }
+  for (const auto& [node_index, replica_id] : shard.replicas) {
+    if (jobs_.must_wait_for_space(job, node_index)) return;
+    if (monitor_.get_node(node_index).report.free_disk_bytes < job.byte_count) {
+      return jobs_.record_failure(job,
+                                  fmt::format("data node \"{}\" has too little free disk space",
+                                              options_.nodes[node_index].name));
+    }
   }
   job.sources = shard.replicas;
   job.parts = editor_.allocate_parts(ranges);
@@ -497,6 +506,8 @@ void ShardController::start_copies(const Shard& shard) {
                               !recovery_.has_lossless_source(shard, target);
     const uint64_t available_bytes = target_node.report.free_disk_bytes + old_replica.byte_count;
     const uint64_t needed_bytes = get_reported_status(source_node).byte_count;
+    job.byte_count = needed_bytes;
+    if (jobs_.must_wait_for_space(job, target)) continue;
     job.removes_obsolete_files = available_bytes < needed_bytes && !is_any_replica_damaged();
     if (available_bytes + target_node.report.salvaged_bytes < needed_bytes) {
       jobs_.record_failure(job, "the node has too little free disk space");

@@ -64,7 +64,13 @@ ControlSummary ShardController::make_summary() const {
     }
     summary.unbalanced_shard_count += is_balanced ? 0 : 1;
   }
-  if (editor_.has_unpublished_changes())
+  // The plan does without a node whose copies keep failing, but that node should have its share.
+  const bool has_failing_node =
+      std::ranges::any_of(jobs_.list_failing_nodes(), [&](NodeIndex index) {
+        return index < options_.nodes.size() && !options_.nodes[index].is_drained &&
+               is_node_usable(index);
+      });
+  if (editor_.has_unpublished_changes() || has_failing_node)
     summary.unbalanced_shard_count = std::max(summary.unbalanced_shard_count, 1U);
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     const NodeMonitor::Node& node = monitor_.get_node(index);

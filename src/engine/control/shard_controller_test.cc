@@ -26,6 +26,7 @@ class ModelCluster final : public ControlEnvironment {
     // The node answers nothing, although its connection has not timed out yet.
     bool is_silent = false;
     std::map<ShardId, Replica> replicas;
+    uint64_t free_disk_bytes = 1;
   };
 
   ModelCluster(size_t node_count, size_t copy_count, uint32_t seed = 1)
@@ -236,7 +237,7 @@ class ModelCluster final : public ControlEnvironment {
       });
       return {};
     }
-    ListReplicasReply report{.free_disk_bytes = 1};
+    ListReplicasReply report{.free_disk_bytes = node.free_disk_bytes};
     for (const auto& [shard_id, replica] : node.replicas) report.replicas.push_back(replica.status);
     return report;
   }
@@ -683,6 +684,48 @@ TEST(ShardControllerTest, SplitIsPublishedOnlyIfAllReplicasHaveTheSameParts) {
   EXPECT_EQ(cluster.layout.map.find_shard(0), nullptr);
   EXPECT_NE(cluster.layout.map.find_shard(1), nullptr);
   EXPECT_NE(cluster.controller->make_summary().last_error.find("storage ids 7"), std::string::npos);
+}
+
+// Returns the highest number of concurrent jobs while a second node is added to one.
+uint32_t count_concurrent_splits(uint64_t free_disk_bytes) {
+  ModelCluster cluster(1, 1);
+  for (auto& [shard_id, replica] : cluster.nodes[0].replicas)
+    replica.status.byte_count = shard_id == kReplicatedShardId ? 0 : 100;
+  cluster.nodes[0].free_disk_bytes = free_disk_bytes;
+  cluster.run_for(3s);
+  cluster.nodes.push_back({.connection = {.is_up = false}});
+  cluster.options.nodes.emplace_back();
+  cluster.controller->try_set_options(cluster.options);
+  uint32_t max_job_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    cluster.run_for(100ms);
+    max_job_count = std::max(max_job_count, cluster.controller->make_summary().running_job_count);
+  }
+  return max_job_count;
+}
+
+TEST(ShardControllerTest, SplitsRunTogetherOnlyIfTheDiskHasRoomForAll) {
+  EXPECT_EQ(count_concurrent_splits(90), 0);
+  EXPECT_EQ(count_concurrent_splits(130), 1);
+  EXPECT_EQ(count_concurrent_splits(200), 2);
+}
+
+TEST(ShardControllerTest, NodeWithoutRoomForItsShareIsNeverBalanced) {
+  ModelCluster cluster(3, 2);
+  cluster.start_with_empty_disk(2);
+  cluster.nodes[2].free_disk_bytes = 0;
+  cluster.run_for(100ms);
+  for (int step = 0; step < 300; ++step) {
+    for (ModelCluster::Node& node : cluster.nodes) {
+      if (&node != &cluster.nodes[2]) node.free_disk_bytes = 1000;
+      for (auto& [shard_id, replica] : node.replicas) replica.status.byte_count = 100;
+    }
+    cluster.run_for(1s);
+    ASSERT_GT(cluster.controller->make_summary().unbalanced_shard_count, 0) << step;
+  }
+  cluster.nodes[2].free_disk_bytes = 1000;
+  cluster.run_for(120s);
+  cluster.expect_balanced();
 }
 
 TEST(ShardControllerTest, RestoredMapShowsNoAbsentReplicaAsSynchronized) {

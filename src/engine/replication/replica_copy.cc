@@ -233,7 +233,10 @@ std::optional<ReplicaImage> CopyRound::import_manifest(const ReplicaManifest& ma
     if (!request_.is_last_round) stage_intact_segments(manifest);
     return decode_manifest(manifest, std::bind_front(&CopyRound::import_segment, this));
   } catch (const Error& error) {
-    if (error.get_info().sqlstate == sqlstate::kDiskFull) erase_dropped_tables(manifest);
+    if (error.get_info().sqlstate != sqlstate::kDiskFull) throw;
+    // The staged files would keep the disk full for the writes and for the copies that fit.
+    staging_.discard_build(request_.replica);
+    erase_dropped_tables(manifest);
     throw;
   }
 }

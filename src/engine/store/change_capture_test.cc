@@ -73,9 +73,16 @@ class RandomHistory {
   void clean_up() {
     LiveSnapshots live{take_snapshot()};
     for (const RetainedRows& retained : retained_) live.snapshots.push_back(retained.snapshot);
-    const NodeStore::Lock lock = node_.store.acquire_lock();
+    NodeStore::Lock lock = node_.store.acquire_lock();
     node_.store.synchronize(live);
-    node_.store.clean_up();
+    if (std::exchange(is_cleaning_up_, true)) return;
+    node_.store.clean_up([&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+      if (!interrupts_cleanup) return;
+      lock.unlock();
+      for (int count = draw_integer(4); count > 0; --count, ++interruption_count) run_step();
+      lock.lock();
+    });
+    is_cleaning_up_ = false;
   }
 
   [[nodiscard]] DistributedSnapshot take_snapshot() const {
@@ -94,6 +101,9 @@ class RandomHistory {
     return node_.store.capture_table(transaction, read);
   }
 
+  // Runs further steps whenever a cleanup allows that.
+  bool interrupts_cleanup = false;
+  int interruption_count = 0;
   int merge_count = 0;
   size_t deleted_row_count = 0;
 
@@ -183,6 +193,7 @@ class RandomHistory {
   TableSchema schema_ = make_account_schema();
   LossyDurableStore disk_;
   SingleThreadedStore node_{0, 1, disk_};
+  bool is_cleaning_up_ = false;
   Gxid next_gxid_ = 100;
   int64_t next_balance_ = 0;
   std::map<int, Writer> writers_;
@@ -202,6 +213,21 @@ TEST(ChangeCaptureTest, SnapshotPlusChangesEqualsTheLaterSnapshot) {
     EXPECT_GT(history.merge_count, 10);
     EXPECT_GT(history.deleted_row_count, 1000);
   }
+}
+
+TEST(ChangeCaptureTest, CleanupLetsOtherWorkRunBetweenSegments) {
+  int interruption_count = 0;
+  for (uint32_t seed = 0; seed < 10 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomHistory history(seed);
+    history.interrupts_cleanup = true;
+    for (int step = 0; step < 150; ++step) {
+      history.run_step();
+      if (step % 5 == 0) history.check_reads();
+    }
+    interruption_count += history.interruption_count;
+  }
+  EXPECT_GT(interruption_count, 100);
 }
 
 TEST(ChangeCaptureTest, RefusesUncoveredAndReversedSnapshots) {

@@ -1,5 +1,6 @@
 #include "storage/table/backup_part.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <endian.h>
 #include <openssl/evp.h>
@@ -166,9 +167,14 @@ PartFileSizes begin_backup_part(const fs::path& part_directory, const std::set<S
   fs::create_directories(part_directory / kSegmentDirectory);
   const fs::path records_path = part_directory / kRestoredRecordsFileName;
   const fs::path unfiltered_path = records_path.string() + ".tmp";
+  absl::Cleanup remove_partial_files = [&] {
+    std::error_code ignored;
+    for (const fs::path& path : {unfiltered_path, records_path}) fs::remove(path, ignored);
+  };
   write_records(unfiltered_path);
   copy_shard_records(unfiltered_path, records_path, shard_ids);
   fs::remove(unfiltered_path);
+  std::move(remove_partial_files).Cancel();
   PartFileSizes files = list_part_segments(part_directory);
   for (const auto& entry : fs::directory_iterator(part_directory / kSegmentDirectory)) {
     const std::string path = kSegmentDirectory / entry.path().filename();
