@@ -1,7 +1,8 @@
 """Nothing that was computed before an accepted data loss is used after it."""
 
+import psycopg
 import pytest
-from test_lost_shards import accept_data_loss, lose_disk, run_command
+from test_lost_shards import accept_data_loss, lose_disk, run_command, stop_and_remove
 
 from harness import wait_until
 from harness.derived_storage import is_valid
@@ -73,3 +74,40 @@ def test_join_reads_no_cached_broadcast_of_lost_rows(cluster, connection):
     connection.execute("SET mpp.enable_cached_broadcasts = off")
     assert actual_rows == sorted(connection.execute(report))
     assert [tier for tier, _ in actual_rows] == ["new", "old"]
+
+
+def test_change_feed_does_not_span_the_loss(cluster, connection):
+    connection.execute("CREATE TABLE sales (id int PRIMARY KEY, amount int)")
+    connection.execute(LOAD.format("sales", 1, 1000))
+    connection.execute("SELECT mpp.create_snapshot('before')")
+    lose_one_node(cluster)
+    connection.execute("SELECT mpp.create_snapshot('after')")
+    connection.execute("INSERT INTO sales VALUES (0, 0)")
+    feed = "SELECT count(*) FROM mpp.get_changes(NULL::sales, %s)"
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="data loss"):
+        connection.execute(feed % "'before'")
+    assert connection.execute(feed % "'after'").fetchall() == [(1,)]
+
+
+def test_only_the_dropped_tables_are_freed(start_cluster):
+    cluster = start_cluster(2, has_mirrors=True)
+    stale, lost = cluster.data_nodes
+    rows = "AS SELECT n, md5(n::text) FROM generate_series(1, {}) n"
+    cluster.execute("CREATE DATABASE other")
+    sessions = [cluster.connect(), cluster.connect(dbname="other")]
+    for session in sessions:
+        session.execute(f"""
+            CREATE TABLE staging {rows.format(100000)};
+            CREATE TABLE kept WITH (mpp.replicated) {rows.format(10)};
+            CREATE TEMPORARY TABLE scratch USING mpp {rows.format(10)}""")
+    stop_and_remove(cluster, stale)
+    for session in sessions:
+        session.execute("DROP TABLE staging")
+    lose_disk(lost)
+    assert run_command(cluster, "start").returncode == 1
+    accept_data_loss(cluster)
+    wait_until(
+        lambda: cluster.fetch_value("SELECT sum(stored_bytes) FROM mpp.node_storage") < 100000
+    )
+    for session in sessions:
+        assert len(session.execute("TABLE kept UNION ALL TABLE scratch").fetchall()) == 20

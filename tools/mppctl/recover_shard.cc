@@ -9,6 +9,7 @@
 
 #include "mppctl/commands.h"
 #include "mppctl/shards.h"
+#include "mppctl/upgrade.h"
 
 namespace mppctl {
 namespace {
@@ -147,6 +148,31 @@ void check_acceptance(const LostShard& shard, const Options& options) {
   }
 }
 
+// A recovered shard still has the tables whose drop it has lost.
+void drop_unused_storages(const ClusterConfig& config, const NodeConfig& coordinator_node) {
+  constexpr char kDescriptionQuery[] = R"(
+      SET lock_timeout = '5s';
+      SELECT string_agg(encode(mpp.describe_storage(pg_class.oid), 'hex'), '')
+      FROM pg_class JOIN pg_am ON pg_am.oid = relam
+      WHERE amhandler = 'mpp.table_handler'::regproc AND relkind IN ('r', 'm'))";
+  try {
+    Connection coordinator = connect_to_node(config, coordinator_node);
+    const std::string xmin =
+        coordinator.fetch_value("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+    std::string descriptions;
+    visit_databases(config, coordinator_node, false, [&](Connection& database) {
+      descriptions += database.fetch_value(kDescriptionQuery);
+    });
+    coordinator.fetch_bytes("SELECT mpp.retire_unused_storages(decode($1, 'hex'), $2::xid8)",
+                            {descriptions, xmin});
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr,
+               "The rows of dropped tables may still take up space; repeat the command to free it. "
+               "The cause is: {}\n",
+               error.what());
+  }
+}
+
 }  // namespace
 
 void recover_shards(const Options& options) {
@@ -169,7 +195,10 @@ void recover_shards(const Options& options) {
         "({} s)",
         options.timeout_seconds);
   }
-  if (plans.empty()) return fmt::print("No shard is lost.\n");
+  if (plans.empty()) {
+    if (options.accepts_data_loss) drop_unused_storages(config, coordinator.get_node());
+    return fmt::print("No shard is lost.\n");
+  }
   const std::vector<LostShard> original_plans = plans;
   for (LostShard& plan : plans) choose_source(plan, options.source_node_names);
   check_source_names(original_plans, options.source_node_names);
@@ -212,6 +241,7 @@ void recover_shards(const Options& options) {
         "that have their rows, or repeat the command with --accept-data-loss",
         changed_plans.size());
   }
+  if (options.accepts_data_loss) drop_unused_storages(config, coordinator.get_node());
   fmt::print("Every shard is available. \"mppctl rebalance\" waits for the remaining copies.\n");
 }
 

@@ -287,7 +287,8 @@ void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool m
                  row[0]);
       continue;
     }
-    Connection connection(node, config.password, row[0].c_str());
+    Connection connection =
+        connect_to_node(config, node, ConnectOptions().timeout_seconds, row[0].c_str());
     if (!connection
              .execute_statement("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'")
              .empty())

@@ -283,6 +283,11 @@ void drop_database_storages(Oid database_oid) {
       record_database_storages(database_oid, list_database_storages(database_oid)));
 }
 
+void retire_storages(const std::vector<StorageId>& storage_ids) {
+  for (const bool is_replicated : {false, true})
+    drop_storages(storage_ids, is_replicated, /*is_retired=*/true);
+}
+
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
   call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
   // Any other use may hold locators of the old storage, and gets ALTER TABLE's error.

@@ -12,9 +12,11 @@ extern "C" {
 
 namespace mpp {
 
-// These two take effect if the transaction commits.
+// These three take effect if the transaction commits.
 void drop_table_storage(Relation relation);
 void drop_database_storages(Oid database_oid);
+// The data nodes remove the storages once no snapshot can read them.
+void retire_storages(const std::vector<StorageId>& storage_ids);
 
 // Moves the rows into a new storage that enforces the table's unique keys, and has the placement
 // that results from `change_labels`. Takes an exclusive lock. The caller must have opened the table

@@ -241,6 +241,15 @@ void advance_order_version(Relation relation) {
   });
 }
 
+std::set<StorageId> list_cluster_storages() {
+  std::set<StorageId> storage_ids;
+  for (const Oid database_oid : list_database_directories()) {
+    const std::vector<StorageId> database_ids = list_file_storages(database_oid);
+    storage_ids.insert(database_ids.begin(), database_ids.end());
+  }
+  return storage_ids;
+}
+
 // Release 0.2.0 could reuse the id of an orphaned file for a table of another database.
 std::vector<StorageId> list_database_storages(Oid database_oid) {
   std::vector<StorageId> storage_ids = list_file_storages(database_oid);

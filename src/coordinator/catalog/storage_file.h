@@ -5,6 +5,7 @@
 // id always matches the catalog. All functions throw Error or PostgresError.
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "postgres/server.h"
@@ -36,5 +37,7 @@ void advance_order_version(Relation relation);
 
 // Reads the files of a database to which this session need not be connected.
 std::vector<StorageId> list_database_storages(Oid database_oid);
+// The same for all databases. The result may lack a file that is being moved.
+std::set<StorageId> list_cluster_storages();
 
 }  // namespace mpp

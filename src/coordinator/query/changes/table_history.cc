@@ -4,6 +4,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/data_loss.h"
 #include "coordinator/history/retired_storages.h"
 #include "postgres/postgres_objects.h"
 
@@ -180,6 +181,10 @@ VersionRange TableHistory::select_versions(Relation member, StorageId storage_id
 }
 
 void TableHistory::check_history(const PastTable& past, const OidSet& later_oids) const {
+  if (precedes_data_loss(past.get_snapshot())) {
+    throw_missing_history(
+        fmt::format(R"(A data loss was accepted after snapshot "{}".)", past.get_snapshot_name()));
+  }
   if (auto detail = past.describe_lost_history(later_oids))
     throw_missing_history(std::move(*detail));
 }
