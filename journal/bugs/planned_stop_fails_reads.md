@@ -13,7 +13,7 @@ repeated after a lost connection.
 30 s, and `mpp.set_data_nodes` refuses to remove a node that is in use, so a resize waits for its
 `--timeout`. An idle cursor over a plain scan does not count while it can skip its returned rows;
 its next fetch restarts it on the new replicas. A read with one copy is repeated if the map has
-changed. Any other cursor that stays open for over 30 s still fails in a stop, as a long writer
+changed. Any other cursor that stays open for over 30 s makes `stop --node` fail, as a long writer
 does.
 
 **Test.** `test_stop_waits_for_a_read_that_cannot_be_repeated` and `test_shrinking_fails_no_cursor`

@@ -138,9 +138,14 @@ def test_cluster_continues_on_one_side_of_a_partition_among_the_data_nodes(machi
     assert rows == [(99998,)]
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="no connected nodes have every shard")
+HOST_STOP_XFAIL = pytest.mark.xfail(
+    strict=False, raises=TimeoutError, reason="the stop of a whole host refuses nothing"
+)
+
+
+@pytest.mark.parametrize("selection", [["--node=data2"], pytest.param([], marks=HOST_STOP_XFAIL)])
 @pytest.mark.parametrize("mirror_count", [1])
-def test_planned_stop_beside_a_cut_link_fails_no_write(machines):
+def test_planned_stop_beside_a_cut_link_fails_no_write(machines, selection):
     hosts = list(map(get_host, machines.data_nodes))
     machines.execute("CREATE TABLE parcels (id int) WITH (mpp.distributed_by = 'id')")
     machines.execute("INSERT INTO parcels SELECT generate_series(1, 2000)")
@@ -157,5 +162,5 @@ def test_planned_stop_beside_a_cut_link_fails_no_write(machines):
         wait_for_insertion(60)
         leaders = "SELECT count(DISTINCT node) FROM mpp.shards WHERE is_leader"
         wait_until(lambda: machines.execute(leaders) == [(2,)])
-        machines.run_mppctl("stop", machines.data_nodes[2], check=False)
+        machines.run_mppctl("stop", machines.data_nodes[2], *selection, check=False)
         wait_for_insertion(5)

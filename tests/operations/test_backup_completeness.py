@@ -132,6 +132,20 @@ def test_damaged_replica_is_replaced_by_its_mirror(start_cluster, backup, restor
     assert list_copy_counts(restored) == [1] * 8
 
 
+def test_each_node_may_have_a_damaged_file(start_cluster, backup, restored, tmp_path):
+    settings = {"mpp.scrub_rate": 0, "mpp.segment_file_min_rows": 500}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    cluster.execute("CREATE TABLE ledger AS SELECT generate_series(1, 100000) AS amount")
+    cluster.execute("VACUUM ledger")
+    run_mppctl(*make_backup_command(cluster, tmp_path / "first"))
+    for node in cluster.data_nodes:
+        supplied_path = min((tmp_path / "first" / node.name / "mpp_segments").iterdir())
+        flip_middle_bit(node.data_directory / "mpp_segments" / supplied_path.name)
+    run_mppctl(*make_backup_command(cluster, backup))
+    run_mppctl(*make_restore_command(backup, restored))
+    assert restored.fetch_value("SELECT sum(amount) FROM ledger") == 5000050000
+
+
 def test_part_does_not_fill_the_disk_of_its_node(start_cluster):
     cluster = start_cluster(1)
     cluster.execute("CREATE TABLE ledger AS SELECT hashint4(generate_series(1, 300000))")

@@ -43,6 +43,17 @@ def test_check_and_metrics_follow_the_faults(start_cluster):
     assert "no coordinator answers" in get_mppctl_error(*check)
 
 
+def test_check_names_a_down_node_whose_shards_have_moved(start_cluster):
+    cluster = start_cluster(3, {"mpp.repair_delay": "1s"}, has_mirrors=True)
+    cluster.data_nodes[2].kill()
+    wait_until(lambda: not cluster.execute("SELECT 1 FROM mpp.shards WHERE node = 'data2'"))
+    error = get_mppctl_error("status", "--dir", cluster.directory, "--check")
+    assert 'data node "data2" is down' in error
+
+    cluster.execute("ALTER ROLE postgres PASSWORD 'another'")
+    assert fetch_metrics(cluster) == {"mpp_up": 0}
+
+
 @pytest.mark.parametrize(
     ("setting", "expected_error"),
     [

@@ -10,6 +10,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import run_in_background
 from harness.cluster import run_mppctl
+from harness.hosts import Hosts
 from harness.manual_hosts import ManualHosts
 from harness.shards import list_copy_counts, list_shards, wait_for_removal
 
@@ -77,17 +78,31 @@ def test_stop_waits_for_a_read_that_cannot_be_repeated(start_cluster):
     assert node.get_pid() is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.ConnectionFailure,
-    reason="the stop waits only until its timeout, and the cursor cannot restart on other nodes",
-)
 def test_stop_fails_no_cursor_that_outlasts_its_timeout(start_cluster):
     cluster = start_cluster(3, has_mirrors=True)
     cluster.execute(CREATE_PARCELS)
     reader = open_cursor(cluster, "SELECT *, gen_random_uuid() FROM parcels", 1000)
-    cluster.stop(cluster.data_nodes[1])
+    result = run_mppctl("stop", "--dir", cluster.directory, "--node=data1", check=False)
+    assert "no node was stopped, because a statement or cursor" in result.stderr
     assert reader.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 1000
+    cluster.stop(cluster.data_nodes[1])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.ConnectionFailure,
+    reason="the stop of a whole host refuses nothing, and the cursor cannot restart on other nodes",
+)
+def test_stop_of_a_host_fails_no_long_cursor(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.start()
+        hosts.execute(CREATE_PARCELS)
+        node = hosts.data_nodes[1]
+        with hosts.connect(autocommit=False) as reader:
+            reader.execute("SET mpp.session_memory_limit = '64kB'")
+            reader.execute("DECLARE long NO SCROLL CURSOR FOR TABLE parcels; MOVE 10000 IN long")
+            hosts.run("stop", node)
+            assert reader.execute("MOVE ALL IN long").rowcount == ROW_COUNT - 10000
 
 
 def test_stop_refuses_to_take_the_last_replica(start_cluster):

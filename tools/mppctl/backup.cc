@@ -1,6 +1,5 @@
 // Takes an online backup. README.md explains why it is consistent.
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -13,6 +12,7 @@
 #include "common/serialization.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
+#include "mppctl/backup_sources.h"
 #include "mppctl/backup_wal.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
@@ -33,54 +33,6 @@ constexpr int kMaxPauseAttemptCount = 3;
 constexpr char kPauseStatement[] =
     "BEGIN; SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '1s'; "
     "SELECT mpp.pause_commits()";
-
-// The shards that are read from each data node that is up, by node name.
-using ShardSources = std::map<std::string, std::set<mpp::ShardId>>;
-
-// A node has failed to supply its part.
-class PartError : public std::runtime_error {
- public:
-  PartError(const std::string& name, const char* reason)
-      : std::runtime_error(fmt::format("could not back up node \"{}\": {}", name, reason)),
-        node_name(name) {}
-
-  std::string node_name;
-};
-
-// Chooses one replica of each shard, if possible on none of `avoided_nodes`. Throws if a shard has
-// none on a node that is up.
-ShardSources choose_shard_sources(Connection& coordinator,
-                                  const std::set<std::string>& avoided_nodes) {
-  ShardSources sources;
-  const bool is_extension_updated =
-      coordinator.fetch_value("SELECT to_regproc('mpp.refresh_shard_views') IS NOT NULL") == "t";
-  if (is_extension_updated) coordinator.execute_statement("SELECT mpp.refresh_shard_views()");
-  if (!is_extension_updated ||
-      coordinator.fetch_value("SELECT is_upgrade_pending FROM mpp.balance") == "t") {
-    throw_error("the upgrade is unfinished; \"mppctl start\" completes it");
-  }
-  for (const auto& row :
-       coordinator.execute_statement("SELECT name FROM mpp.nodes WHERE state = 'up'")) {
-    if (!avoided_nodes.contains(row[0])) sources[row[0]] = {};
-  }
-  const std::string query = fmt::format(
-      "SELECT DISTINCT ON (shard) shard, name, nodes.state, last_error "
-      "FROM mpp.shards JOIN mpp.nodes ON name = node "
-      "WHERE shards.state = 'synchronized' OR is_leader "
-      "ORDER BY shard, nodes.state <> 'up', shards.state <> 'synchronized', "
-      "name = ANY ('{{{}}}'), NOT is_leader, name",
-      absl::StrJoin(avoided_nodes, ","));
-  for (const auto& row : coordinator.execute_statement(query.c_str())) {
-    if (row[2] != "up") {
-      throw_error("a backup needs a copy of shard {}, but data node \"{}\" is {}: {}", row[0],
-                  row[1], row[2], row[3]);
-    }
-    const int shard_id = std::stoi(row[0]);
-    sources[row[1]].insert(shard_id < 0 ? mpp::kReplicatedShardId
-                                        : static_cast<mpp::ShardId>(shard_id));
-  }
-  return sources;
-}
 
 // The configuration may be outdated, or ahead of the cluster. Another node, or a copy of this one,
 // has replicas with the same ids, and only a restore would refuse its part.
@@ -152,7 +104,7 @@ struct PartWriter {
     try {
       return connection.emplace(connect_to_node(config, *node));
     } catch (const std::runtime_error& error) {
-      throw PartError(node->name, error.what());
+      throw PartError({node->name}, error.what());
     }
   }
 
@@ -185,15 +137,9 @@ struct PartWriter {
   // Returns the node's complete replicas in the snapshot of the backup.
   std::set<mpp::ShardReplica> list_replicas() {
     std::set<mpp::ShardReplica> replicas;
-    const std::string query = fmt::format(
-        "SELECT key, encode(value, 'hex') FROM mpp_internal.records "
-        "WHERE octet_length(value) < 100 AND get_byte(value, 1) = {}",
-        mpp::Record(mpp::ReplicaRecord()).index());
-    for (const auto& row : connection->execute_statement(query.c_str())) {
-      std::string value;
-      if (!absl::HexStringToBytes(row[1], &value)) throw_error("record {} is not in hex", row[0]);
-      const auto record =
-          std::get<mpp::ReplicaRecord>(mpp::decode_record(std::stoull(row[0]), value));
+    for (const mpp::Record& entry :
+         read_records(*connection, mpp::ReplicaRecord(), "octet_length(value) < 100")) {
+      const auto& record = std::get<mpp::ReplicaRecord>(entry);
       if (record.is_complete) replicas.insert(record.replica);
     }
     return replicas;
@@ -225,19 +171,19 @@ struct PartWriter {
 class Backup {
  public:
   Backup(const ClusterConfig& config, const Options& options, const NodeConfig& coordinator,
-         fs::path output_directory, std::set<std::string> avoided_nodes)
+         fs::path output_directory, FailedSources failed_sources)
       : config_(config),
         options_(options),
         cluster_directory_(get_cluster_directory(options)),
         coordinator_node_(coordinator),
         output_directory_(std::move(output_directory)),
-        avoided_nodes_(std::move(avoided_nodes)),
+        failed_sources_(std::move(failed_sources)),
         base_manifest_(options.base_backup_directory.empty()
                            ? Manifest()
                            : read_manifest(options.base_backup_directory)),
         coordinator_(connect_to_node(config_, coordinator)),
         manifest_{.settings = config.settings} {
-    choose_shard_sources(coordinator_, avoided_nodes_);
+    choose_shard_sources(coordinator_, failed_sources_);
     const auto tablespaces = coordinator_.execute_statement(
         "SELECT spcname FROM pg_tablespace WHERE pg_tablespace_location(oid) LIKE '/%'");
     if (!tablespaces.empty())
@@ -351,7 +297,7 @@ class Backup {
   // Leaves a snapshot open on each data node, and returns the matching end of the coordinator's
   // WAL.
   std::string try_take_consistent_point() {
-    const ShardSources sources = choose_shard_sources(coordinator_, avoided_nodes_);
+    const ShardSources sources = choose_shard_sources(coordinator_, failed_sources_);
     parts_.clear();
     for (const auto& [name, shard_ids] : sources)
       parts_.push_back(make_part_writer(name, shard_ids));
@@ -375,7 +321,7 @@ class Backup {
     pause.execute_statement(kPauseStatement);
     run_in_parallel(parts_.size(),
                     [&](size_t index) { parts_[index].connection->fetch_value("SELECT 1"); });
-    if (choose_shard_sources(pause, avoided_nodes_) != sources) throw_error("a shard has moved");
+    if (choose_shard_sources(pause, failed_sources_) != sources) throw_error("a shard has moved");
     manifest_.data_node_count = std::stoul(pause.fetch_value("SELECT count(*) FROM mpp.nodes"));
     if (pause.fetch_value("SELECT to_regproc('mpp.get_cluster_version') IS NULL") == "t")
       throw_error("the cluster has not been upgraded to {}; use the mppctl of its release",
@@ -465,12 +411,14 @@ class Backup {
 
   void write_part(PartWriter& part, Progress& progress) {
     const fs::path name = part.directory.filename();
+    std::string current_path;
     try {
       const mpp::PartFileSizes files = part.begin_part();
       // An open snapshot would keep the record table from being vacuumed.
       part.connection->execute_statement("COMMIT");
       for (const auto& [path, byte_count] : files) progress.expected_bytes += byte_count;
       for (const auto& [path, byte_count] : files) {
+        current_path = path;
         const mpp::StoredFile file = link_or_copy_file(part, path, byte_count);
         if (file.summary.byte_count != byte_count) {
           throw_error("file \"{}\" has {} bytes instead of {}", path, file.summary.byte_count,
@@ -483,7 +431,8 @@ class Backup {
       }
       part.connection->execute_statement("SELECT pg_advisory_unlock_all()");
     } catch (const std::exception& error) {
-      throw PartError(part.node->name, error.what());
+      throw PartError({part.node->name, find_shard_of_file(*part.connection, current_path)},
+                      error.what());
     }
     const std::lock_guard lock(mutex_);
     manifest_.directories.insert(manifest_.directories.end(),
@@ -537,7 +486,7 @@ class Backup {
   const fs::path cluster_directory_;
   const NodeConfig& coordinator_node_;
   const fs::path output_directory_;
-  const std::set<std::string> avoided_nodes_;
+  const FailedSources failed_sources_;
   // Has no files for a full backup.
   const Manifest base_manifest_;
   const std::map<std::string, std::string> base_segment_paths_ =
@@ -576,9 +525,9 @@ void back_up_cluster(const Options& options) {
                   output_directory.string(), server.get_node().name);
     }
   }
-  std::set<std::string> avoided_nodes;
+  FailedSources failed_sources;
   std::optional<Backup> backup;
-  backup.emplace(config, options, coordinator->get_node(), output_directory, avoided_nodes);
+  backup.emplace(config, options, coordinator->get_node(), output_directory, failed_sources);
   fs::create_directories(output_directory);
   // Each entry is private by itself, so the servers' user may be allowed to reach its own.
   constexpr fs::perms kSearchable = fs::perms::group_exec | fs::perms::others_exec;
@@ -593,9 +542,9 @@ void back_up_cluster(const Options& options) {
     try {
       return backup->run(marker);
     } catch (const PartError& error) {
-      if (config.mirror_count == 0 || !avoided_nodes.insert(error.node_name).second) throw;
+      if (config.mirror_count == 0 || !failed_sources.insert(error.source).second) throw;
       fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());
-      backup.emplace(config, options, coordinator->get_node(), output_directory, avoided_nodes);
+      backup.emplace(config, options, coordinator->get_node(), output_directory, failed_sources);
     }
   }
 }

@@ -105,7 +105,7 @@ void stop_cluster(const Options& options) {
     hand_over_shards(
         update_node_list(read_stored_config(options), options), servers,
         {.keeps_last_replicas = has_node_names,
-         .keeps_writers = has_node_names && !options.is_forced,
+         .keeps_transactions = has_node_names && !options.is_forced,
          .deadline = Clock::now() + std::min(options.get_timeout(), handover_timeout)});
   }
   if (options.node_names.empty())

@@ -45,7 +45,9 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
        "-c default_table_access_method=heap -c client_min_messages=error -c statement_timeout=0 "
        "-c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed "
        "-c transaction_timeout=0 -c idle_session_timeout=0 -c lock_timeout=0 "
-       "-c idle_in_transaction_session_timeout=0"},
+       "-c idle_in_transaction_session_timeout=0 "
+       // A session whose client has vanished must release its locks, such as that of a backup.
+       "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=4"},
       {nullptr, nullptr}};
   std::vector<const char*> keywords;
   std::vector<const char*> values;
@@ -69,6 +71,7 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
   // libpq has no SQLSTATE for a failed connection.
   if (message.find("password authentication failed") != message.npos) throw PasswordError(message);
   if (message.find("timeout expired") != message.npos) throw ConnectTimeout(message);
+  if (message.find("Connection refused") != message.npos) throw ConnectionRefused(message);
   throw std::runtime_error(message);
 }
 
@@ -143,11 +146,11 @@ std::vector<std::vector<std::string>> Connection::execute_statement(const char* 
   return rows;
 }
 
-Connection connect_to_node(const ClusterConfig& config, const NodeConfig& node,
-                           int timeout_seconds) {
+Connection connect_to_node(const ClusterConfig& config, const NodeConfig& node, int timeout_seconds,
+                           const char* database) {
   return {node,
           config.password,
-          "postgres",
+          database,
           {.is_remote = node.host != config.local_host, .timeout_seconds = timeout_seconds}};
 }
 

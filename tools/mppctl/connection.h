@@ -32,6 +32,12 @@ class ConnectTimeout : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The machine answers, but no server listens on the node's port.
+class ConnectionRefused : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Returns the address at which this machine reaches one of its own nodes.
 const char* get_local_address(const NodeConfig& node);
 
@@ -65,8 +71,9 @@ class Connection {
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };
 
-// Opens a session in the database "postgres" of a node on any host.
+// Opens a session on a node on any host.
 Connection connect_to_node(const ClusterConfig& config, const NodeConfig& node,
-                           int timeout_seconds = ConnectOptions().timeout_seconds);
+                           int timeout_seconds = ConnectOptions().timeout_seconds,
+                           const char* database = "postgres");
 
 }  // namespace mppctl

@@ -23,7 +23,7 @@ constexpr char kProblemQuery[] = R"(
     FROM copies WHERE NOT is_available HAVING count(*) > 0
     UNION ALL
     SELECT format('data node "%s" is %s', name, state) FROM mpp.nodes
-    WHERE state <> 'up' AND name IN (SELECT node FROM mpp.shards)
+    WHERE state <> 'up' AND (NOT is_drained OR name IN (SELECT node FROM mpp.shards))
     UNION ALL
     SELECT unbalanced_shard_count || ' shards lack their planned replicas or leader' ||
            coalesce(': ' || last_error, '')
@@ -113,11 +113,17 @@ bool try_print_gauges(CoordinatorClient& coordinator, const GaugeGroup& group) {
 void print_metrics(const Options& options) {
   const ClusterConfig config = update_node_list(read_stored_config(options), options);
   CoordinatorClient coordinator(config);
-  const bool is_complete = std::ranges::all_of(
-      list_gauge_groups(config.has_standby()),
-      [&](const GaugeGroup& group) { return try_print_gauges(coordinator, group); });
-  if (!is_complete)
-    fmt::print(stderr, "The metrics are incomplete: {}\n", coordinator.get_last_error());
+  bool is_complete = false;
+  std::string reason;
+  try {
+    is_complete = std::ranges::all_of(
+        list_gauge_groups(config.has_standby()),
+        [&](const GaugeGroup& group) { return try_print_gauges(coordinator, group); });
+    reason = coordinator.get_last_error();
+  } catch (const PasswordError& error) {
+    reason = error.what();
+  }
+  if (!is_complete) fmt::print(stderr, "The metrics are incomplete: {}\n", reason);
   print_gauge_header("up", "Whether a coordinator has answered all queries for these metrics.");
   fmt::print("mpp_up {:d}\n", is_complete);
 }

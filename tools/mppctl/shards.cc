@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <thread>
 
 namespace mppctl {
@@ -38,7 +39,9 @@ std::vector<size_t> list_data_indexes(const std::vector<Server>& servers) {
 }
 
 std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement) {
-  has_answered_ = has_timed_out_ = false;
+  has_answered_ = false;
+  is_coordinator_stopped_ = true;
+  bool has_timed_out = false;
   std::exception_ptr password_error;
   for (const NodeConfig& node : config_.nodes) {
     if (!node.is_coordinator()) continue;
@@ -47,20 +50,23 @@ std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement)
         Connection connection = connect_to_node(config_, node, connect_timeout_seconds_);
         if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") continue;
         connection_ = std::move(connection);
+        node_ = &node;
       }
       has_answered_ = true;
+      is_coordinator_stopped_ = false;
       return connection_->execute_statement(statement.c_str());
     } catch (const PasswordError&) {
       // A detached standby may have a former password.
       password_error = std::current_exception();
     } catch (const std::runtime_error& error) {
-      has_timed_out_ |= dynamic_cast<const ConnectTimeout*>(&error) != nullptr;
+      is_coordinator_stopped_ &= dynamic_cast<const ConnectionRefused*>(&error) != nullptr;
+      has_timed_out |= dynamic_cast<const ConnectTimeout*>(&error) != nullptr;
       if (connection_ || !has_answered_) last_error_ = error.what();
       connection_.reset();
     }
   }
   if (password_error && !has_answered_) std::rethrow_exception(password_error);
-  if (has_timed_out_ && !has_answered_)
+  if (has_timed_out && !has_answered_)
     connect_timeout_seconds_ = std::min(2 * connect_timeout_seconds_, kMaxConnectTimeoutSeconds);
   return std::nullopt;
 }
@@ -78,6 +84,7 @@ void wait_for_balance(const ClusterConfig& config, std::chrono::seconds timeout)
   auto deadline = Clock::now() + timeout;
   coordinator.execute_statement("SELECT mpp.retry_shard_jobs()", deadline);
   std::pair<std::string, std::string> previous_counts;
+  std::set<std::pair<std::string, std::string>> known_counts;
   for (Clock::time_point next_print_time;; std::this_thread::sleep_for(kPollInterval)) {
     // The view is empty while a restarted coordinator loads the shard map.
     std::vector<std::string> row = {previous_counts.first, previous_counts.second, "0",
@@ -87,7 +94,9 @@ void wait_for_balance(const ClusterConfig& config, std::chrono::seconds timeout)
     if (row[0] == "0" && row[1] == "0") return;
     const auto now = Clock::now();
     const std::pair counts(row[0], row[1]);
-    if (std::exchange(previous_counts, counts) != counts || row[4] == "t") deadline = now + timeout;
+    previous_counts = counts;
+    // The counts also change back and forth while the plan drops and readmits a failing node.
+    if (known_counts.insert(counts).second || row[4] == "t") deadline = now + timeout;
     if (now >= deadline) {
       throw_error(
           "the shards made no progress within --timeout ({} s): {}\nThe coordinator keeps trying.",

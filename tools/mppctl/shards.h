@@ -25,15 +25,19 @@ class CoordinatorClient {
   Rows execute_statement(const std::string& statement, Clock::time_point deadline);
   // Returns whether the last attempt has opened a session, even if its statement failed.
   [[nodiscard]] bool has_answered() const { return has_answered_; }
-  // Returns whether a connection of the last attempt has timed out. The next one waits longer.
-  [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
+  // Returns whether the last attempt has shown that no server acts as the coordinator: each has
+  // refused the connection, or is a standby.
+  [[nodiscard]] bool is_coordinator_stopped() const { return is_coordinator_stopped_; }
+  // Precondition: has_answered().
+  [[nodiscard]] const NodeConfig& get_node() const { return *node_; }
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 
  private:
   const ClusterConfig& config_;
   std::optional<Connection> connection_;
+  const NodeConfig* node_ = nullptr;
   bool has_answered_ = false;
-  bool has_timed_out_ = false;
+  bool is_coordinator_stopped_ = false;
   int connect_timeout_seconds_ = 3;
   std::string last_error_;
 };
