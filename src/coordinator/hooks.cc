@@ -51,6 +51,7 @@
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/change_expansion.h"
+#include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/view_expansion.h"
@@ -121,8 +122,10 @@ void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_s
 }
 
 PlannedStmt* run_postgres_planner(PlannerCall call) {
-  return get_hook_or(previous_hooks.plan_statement, standard_planner)(
-      call.query, call.query_text, call.cursor_options, call.parameters);
+  return plan_table_copy_as_owner(call.query, [&] {
+    return get_hook_or(previous_hooks.plan_statement, standard_planner)(
+        call.query, call.query_text, call.cursor_options, call.parameters);
+  });
 }
 
 PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor_options,

@@ -80,6 +80,20 @@ def test_maintenance_and_monitoring_run_no_code_of_a_source(cluster, tenant):
     assert not list_other_callers(cluster)
 
 
+@pytest.mark.parametrize("is_pushed_down", [True, False])
+def test_dump_runs_no_code_of_an_owner(cluster, tenant, is_pushed_down):
+    tenant.execute(f"{DERIVED_TABLES}; {EXPRESSION_PARTITIONS}")
+    tenant.execute("""CREATE MATERIALIZED VIEW kinds WITH (mpp.incremental) AS
+                      SELECT region, sum(kind)::code FROM stores GROUP BY 1""")
+    cluster.execute(f"""
+        ALTER DATABASE postgres SET mpp.enable_query_pushdown = {is_pushed_down};
+        ALTER DATABASE postgres SET constraint_exclusion = on; CREATE ROLE visitor""")
+    assert "5000\t1\t0\t0\t[5000,5005)" in cluster.run_client("pg_dump").stdout
+    assert not list_other_callers(cluster)
+    with pytest.raises(errors.InsufficientPrivilege):
+        cluster.execute("SET ROLE visitor; SELECT region FROM ONLY tenant.stores")
+
+
 def test_analysis_of_a_copy_runs_no_code_of_a_column_type(cluster, tenant):
     tenant.execute(DERIVED_TABLES)
     storage_name = get_storage_name(cluster.connect(), "tenant.events_copy")

@@ -176,3 +176,32 @@ def test_release_0_3_0_is_upgraded_one_server_at_a_time(tmp_path, is_coordinator
         hosts.coordinator.kill()
         hosts.promote()
         check_maximum(hosts, reads_view=True)
+
+
+def test_extension_is_updated_after_a_promotion_during_the_upgrade(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        previous_directory = hosts.bin_directory = get_previous_bin_directory("0.3.0")
+        hosts.start()
+        for node in (*hosts.data_nodes, hosts.standby, hosts.coordinator):
+            hosts.wait_for_attachment()
+            hosts.bin_directory = previous_directory
+            hosts.run("stop", node, "--node", node.name)
+            hosts.bin_directory = BIN_DIRECTORY
+            if node is not hosts.coordinator:
+                hosts.run("start", node, "--node", node.name)
+        hosts.promote()
+        hosts.run("attach-standby", hosts.standby)
+        hosts.wait_for_attachment()
+        query = "SELECT installed_version = default_version FROM pg_available_extensions"
+        assert hosts.execute(f"{query} WHERE name = 'pg_mpp'") == [(True,)]
+
+
+def test_view_that_can_store_no_rows_releases_its_base(previous):
+    start_previous_release(previous, release="0.3.0")
+    previous.execute("CREATE TABLE notes AS SELECT 'text' AS kind")
+    previous.execute("""CREATE MATERIALIZED VIEW kinds WITH (mpp.incremental) AS
+                        SELECT quote_ident(kind), count(*) FROM notes GROUP BY 1""")
+    run_previous_mppctl(previous, "stop", release="0.3.0")
+    previous.start()
+    wait_until(lambda: previous.fetch_value("SELECT base_age IS NULL FROM mpp.incremental_views"))
+    assert previous.execute("TABLE kinds") == [("text", 1)]

@@ -15,6 +15,7 @@
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
+#include "mppctl/upgrade.h"
 #include "transaction/failover/coordinator_failover.h"
 #include "transaction/quorum.h"
 
@@ -458,10 +459,14 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
           fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
       // A coordinator that waits for a lost standby answers no query of a catalog.
       const std::optional<mpp::PartnerStatus> status = fetch_status(*connection);
-      const char* query = status && status->state.role == CoordinatorRole::kAlone
-                              ? "SELECT extversion = '" MPP_VERSION
-                                "' FROM pg_extension WHERE extname = 'pg_mpp'"
-                              : "SELECT to_regproc('mpp.run_succession_command') IS NOT NULL";
+      const bool is_alone = status && status->state.role == CoordinatorRole::kAlone;
+      if (is_alone &&
+          connection->fetch_value("SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'") ==
+              "0.3.0")
+        update_promoted_coordinator(config, source, context.deadline);
+      const char* query = is_alone ? "SELECT extversion = '" MPP_VERSION
+                                     "' FROM pg_extension WHERE extname = 'pg_mpp'"
+                                   : "SELECT to_regproc('mpp.run_succession_command') IS NOT NULL";
       if (connection->fetch_value(query) != "t") {
         throw_error("\"mppctl start\" has not yet updated its extension to {}", MPP_VERSION);
       }

@@ -354,6 +354,13 @@ void install_extension(const Server& server, const ClusterConfig& config,
   write_file(marker, MPP_VERSION, 0600, context.account);
 }
 
+void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& node,
+                                 Clock::time_point deadline) {
+  visit_databases(config, node, true, [&](Connection& connection) {
+    update_extension(connection, deadline, "SELECT");
+  });
+}
+
 void make_referenced_tables_logged(const ClusterConfig& config, const Server& server,
                                    const Options& options) {
   const fs::path marker = server.get_data_directory() / kConversionMarkerName;

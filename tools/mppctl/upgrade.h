@@ -28,6 +28,11 @@ bool is_format_upgrade_pending(const ClusterConfig& stored, const fs::path& dire
 void install_extension(const Server& server, const ClusterConfig& config,
                        const LaunchContext& context);
 
+// Updates the extension on a coordinator of any host that was promoted during the upgrade of one
+// server at a time, and so has not been started by "mppctl start".
+void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& node,
+                                 Clock::time_point deadline);
+
 // Makes a stopped data node independent of the mirror that it streamed WAL to or from.
 void remove_replication_state(const Server& server);
 

@@ -8,6 +8,7 @@
 #include "coordinator/query/binder/table_statistics.h"
 #include "planner/derived/matching/view_pattern.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "access/attmap.h"
@@ -67,6 +68,8 @@ std::shared_ptr<const ViewPattern> get_view_pattern(Oid view_oid) {
   static std::map<std::weak_ptr<const ViewDefinition>, std::shared_ptr<const ViewPattern>,
                   std::owner_less<>>
       patterns;
+  // The query need not name the view, whose analysis checks the current user's privileges.
+  const RestrictedRoleScope scope(GetUserId(), UserCode::kRefused);
   const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view_oid);
   if (const auto entry = patterns.find(definition); entry != patterns.end()) return entry->second;
   std::erase_if(patterns, [](const auto& entry) { return entry.first.expired(); });
