@@ -80,7 +80,13 @@ function(add_layer name type)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE mpp_${name} GTest::gtest_main GTest::gmock)
     add_dependencies(unit_tests ${name}_test)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+    set(discovery DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+    # After each exception, the address sanitizer scans its whole fake stack. That took over 90% of
+    # the time of a test that throws for most of its inputs.
+    set(throwing_tests *.RandomInputGivesAnError*)
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER -${throwing_tests})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${throwing_tests}
+                         PROPERTIES ENVIRONMENT ASAN_OPTIONS=detect_stack_use_after_return=0)
   endif()
 endfunction()
 

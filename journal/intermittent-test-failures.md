@@ -47,3 +47,9 @@ With the address sanitizer on an overloaded machine, the setup of a test in `tes
 node behind the test's relay was judged to have a slow network before any fault, apparently during the load of the schema, and its
 probes of 256 kB then stayed too slow for 60 s. The relay is a Python thread that also slept for 0 s after each chunk. The schema is now
 loaded before the relay is inserted, and a relay without a delay does not sleep. The faults, limits and assertions are unchanged.
+
+## Exceptions under the address sanitizer
+
+`ControlMessageTest.RandomInputGivesAnErrorOrAStableEncoding` took 141 s alone, and exceeded its 900 s beside heavy load. All six
+sampled stacks were in the sanitizer's `FakeStack::GC` or `FakeStack::Allocate`, which scan the fake stack after an exception. With
+`detect_stack_use_after_return=0` for this test alone, it took 13 s on a busy machine. Its inputs and its limit are unchanged.
