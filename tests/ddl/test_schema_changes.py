@@ -192,8 +192,8 @@ def test_copy_of_a_widened_column(items, connection, column):
         connection.execute("SELECT mpp.advance_view('by_day')")
         items.assert_same_result("SELECT id, day, small FROM items WHERE day IN (5, 5000000005)")
     stored_types = connection.execute(
-        "SELECT atttypid::regtype::text FROM pg_attribute JOIN pg_depend ON objid = attrelid"
-        " WHERE refobjid = 'by_day'::regclass AND attname = %s",
+        "SELECT atttypid::regtype::text FROM pg_attribute WHERE attname = %s"
+        " AND attrelid IN (SELECT objid FROM pg_depend WHERE refobjid = 'by_day'::regclass)",
         [column],
     ).fetchall()
     assert stored_types == [("bigint",)]
