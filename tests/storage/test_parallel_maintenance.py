@@ -53,3 +53,25 @@ def test_both_replicas_keep_all_rows_and_concurrent_updates(start_cluster):
     wait_for_balance(cluster)
     second_node.kill()
     assert cluster.execute(TOTALS_QUERY) == expected
+
+
+def test_follower_adopts_again_after_its_late_vacuum(start_cluster):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=True)
+    first_node, second_node = cluster.data_nodes
+    cluster.execute("CREATE TABLE facts (id integer, note text) WITH (mpp.replicated)")
+    insert = "INSERT INTO facts SELECT id, md5(id::text) FROM generate_series(1, {}) id"
+    for _ in range(2):
+        cluster.execute(insert.format(10_000))
+    loaded_keys = list_content_keys(first_node)
+    second_node.arm_fault("cleanup_before_removal", "pause")
+    with ThreadPoolExecutor() as executor:
+        vacuum = executor.submit(cluster.execute, "VACUUM facts")
+        try:
+            wait_until(lambda: list_content_keys(second_node) - loaded_keys)
+            cluster.execute(insert.format(20_000))
+        finally:
+            second_node.disarm_all_faults()
+        vacuum.result()
+    wait_until(lambda: list_content_keys(first_node) == list_content_keys(second_node))
+    first_node.kill()
+    assert cluster.fetch_value("SELECT count(*) FROM facts") == 40_000

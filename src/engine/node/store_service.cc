@@ -278,6 +278,7 @@ void StoreService::handle(const Requester& requester, const CompactStorage& requ
     return replies_.send_reply_after_flush(requester, EmptyReply{});
   }
   compactor_.vacuum_storage(request.schema, [this, requester](std::optional<ErrorInfo> error) {
+    merge_follower_.reset_cursors();
     // The flush also removes the replaced files.
     if (!error) return replies_.send_reply_after_flush(requester, EmptyReply{});
     replies_.send_reply(requester, std::move(*error));

@@ -71,6 +71,7 @@ void MergeFollower::start_poll() {
       !next_poll_time_.compare_exchange_strong(poll_time, Clock::time_point::max()))
     return;
   thread_.submit([this] {
+    if (are_cursors_outdated_.exchange(false)) cursors_.clear();
     const std::shared_ptr<const ShardMap> map = environment_.announced_map;
     NodeStore::Lock lock = environment_.store.acquire_lock();
     std::erase_if(cursors_, [this](const auto& entry) MPP_REQUIRES(environment_.store) {

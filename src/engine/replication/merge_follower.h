@@ -19,6 +19,9 @@ class MergeFollower {
   [[nodiscard]] bool may_run_large_merges(ShardId shard_id) const;
   // Call periodically. Does not block.
   void start_poll();
+  // Makes the next poll compare all of the leaders' segments. Call after a VACUUM, which may have
+  // merged adopted segments again.
+  void reset_cursors() { are_cursors_outdated_ = true; }
   // Precondition: the PeerClient has stopped.
   void stop() { thread_.stop(); }
 
@@ -33,6 +36,7 @@ class MergeFollower {
   ReplicationEnvironment& environment_;
   // Clock::time_point::max() during a poll.
   std::atomic<Clock::time_point> next_poll_time_;
+  std::atomic<bool> are_cursors_outdated_ = false;
   // By local replica. Only `thread_` inserts and erases entries.
   std::map<ShardReplica, SegmentListCursor> cursors_;
   WorkerPool thread_{"mpp-adopt", 1};
