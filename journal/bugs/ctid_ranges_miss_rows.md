@@ -6,7 +6,7 @@
 - **Cause:** A ctid has the shard id in its high bits, so each shard starts 262,144 blocks after the previous one.
 - **Fix:** A table scan fails with 0A000 if a filter ends a range at a block boundary at or after the table's size. Ranges
   with an open end, and those that end at a row's ctid, keep working and have all rows.
-- **Still open:** A bound in a join condition, a test of the ctid's text, and an inclusive bound with an arbitrary offset,
+- **Still open:** A bound in a join condition, in `FILTER`, in `ANY` or in a row comparison, a test of the ctid's text, and an inclusive bound with an arbitrary offset,
   such as `(n,291)`, are not recognized.
 - **Rejected:** Reporting a size that covers the ctids would make each shard 2 GB. Interleaving the shards makes ctids dense only
   with a stride that depends on the shard map, so a resize would change the ctids of all tables, and row ids still outgrow

@@ -57,6 +57,7 @@
 #include "coordinator/query/planning/view_expansion.h"
 #include "coordinator/write/foreign_commits.h"
 #include "coordinator/write/transaction_writes.h"
+#include "postgres/cursor_failures.h"
 #include "postgres/error_boundary.h"
 #include "postgres/origin_progress.h"
 
@@ -235,7 +236,10 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   }
   avoid_workers_after_write(query);
   const auto run_plan = [&] {
-    get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+    const bool is_cursor = ActivePortal != nullptr && ActivePortal->queryDesc == query;
+    track_cursor_fetch(is_cursor ? ActivePortal->createSubid : GetCurrentSubTransactionId(), [&] {
+      get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+    });
   };
   const auto find_effect = [&] { return find_plan_effect(query->planstate); };
   run_with_statement_snapshot([&] {
@@ -244,7 +248,25 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   });
 }
 
-void handle_transaction_event(XactEvent event, void* argument);
+// Whether the current transaction has passed collect_commit_votes().
+bool are_votes_collected = false;
+
+// All that can fail a commit, other than a cancel.
+void collect_commit_votes() {
+  if (std::exchange(are_votes_collected, true)) return;
+  finish_ddl_transaction();
+  track_commit_phase(true);
+  await_confirmation_before_commit();
+  call_cpp([] {
+    store_distinct_counts();
+    log_undecodable_changes();
+    prepare_commit();
+  });
+}
+
+void handle_early_pre_commit(XactEvent /*event*/, void* /*argument*/) {
+  run_without_origin_progress(collect_commit_votes);
+}
 
 // A query that a function runs for each row of an outer INSERT leaves that statement's buffer
 // alone.
@@ -268,7 +290,7 @@ void finish_executor(QueryDesc* query) {
     });
   });
   complete_statement_writes(query, true);
-  if (is_modification(query)) precede_foreign_commits(handle_transaction_event);
+  if (is_modification(query)) precede_foreign_commits(handle_early_pre_commit);
 }
 
 void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,
@@ -322,7 +344,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                         receiver, completion},
                        run_adapted_utility);
   });
-  if (may_write_foreign_table) precede_foreign_commits(handle_transaction_event);
+  if (may_write_foreign_table) precede_foreign_commits(handle_early_pre_commit);
 }
 
 void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,
@@ -346,16 +368,14 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
 }
 
 void process_transaction_event(XactEvent event) {
-  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) finish_ddl_transaction();
-  track_commit_phase(event == XACT_EVENT_PRE_COMMIT);
+  if (event == XACT_EVENT_PRE_COMMIT) {
+    collect_commit_votes();
+    return call_cpp(prepare_commit_decision);
+  }
+  are_votes_collected = false;
+  if (event == XACT_EVENT_PRE_PREPARE) finish_ddl_transaction();
+  track_commit_phase(false);
   switch (event) {
-    case XACT_EVENT_PRE_COMMIT:
-      await_confirmation_before_commit();
-      return call_cpp([] {
-        store_distinct_counts();
-        log_undecodable_changes();
-        prepare_commit();
-      });
     case XACT_EVENT_PRE_PREPARE:
       return call_cpp(refuse_prepare_transaction);
     case XACT_EVENT_PARALLEL_PRE_COMMIT:
@@ -377,10 +397,6 @@ void process_transaction_event(XactEvent event) {
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  // precede_foreign_commits() repeats the event.
-  static bool is_commit_prepared = false;
-  const bool is_pre_commit = event == XACT_EVENT_PRE_COMMIT;
-  if (std::exchange(is_commit_prepared, is_pre_commit) && is_pre_commit) return;
   run_without_origin_progress([&] { process_transaction_event(event); });
 }
 

@@ -3,6 +3,8 @@
 #include <exception>
 
 extern "C" {
+#include "access/xact.h"
+#include "replication/origin.h"
 #include "utils/memutils.h"
 }
 
@@ -88,6 +90,8 @@ void run_cpp_code(absl::FunctionRef<void()> function) {
     data = {};
     fill_error_data(describe_current_exception(), data);
   }
+  // The abort would advance the replication origin past this transaction; see origin_progress.h.
+  if (!IsSubTransaction()) replorigin_session_origin_lsn = InvalidXLogRecPtr;
   if (postgres_error != nullptr) {
     InterruptHoldoffCount = 0;
     QueryCancelHoldoffCount = 0;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "postgres/cursor_failures.h"
 #include "postgres/error_boundary.h"
 #include "postgres/origin_progress.h"
 
@@ -46,7 +47,7 @@ void run_in_subtransaction(absl::FunctionRef<void()> function) {
   call_postgres([] { BeginInternalSubTransaction(nullptr); });
   MemoryContextSwitchTo(caller_context);
   try {
-    function();
+    observe_cursor_failures(function);
     finish_subtransaction(release_subtransaction);
   } catch (...) {
     finish_subtransaction(RollbackAndReleaseCurrentSubTransaction);

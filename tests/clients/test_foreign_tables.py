@@ -1,5 +1,7 @@
 """Statements on foreign and distributed tables keep the remote transaction intact."""
 
+from contextlib import suppress
+
 import psycopg
 import pytest
 
@@ -119,3 +121,29 @@ def test_failed_remote_commit_rolls_back_the_nodes(connect, connection, remote):
     assert writer.execute("UPDATE orders SET amount = 0").rowcount == 100
     writer.commit()
     assert connection.execute("SELECT count(*), sum(amount) FROM orders").fetchone() == (100, 0)
+
+
+@pytest.mark.parametrize(
+    "price", ["(SELECT max(price) FROM fetch_prices() price)", "fetch_price()"]
+)
+def test_failed_fetch_of_a_foreign_cursor_is_not_hidden(connection, remote, price):
+    remote.execute(
+        """CREATE TABLE archive (id int);
+        CREATE VIEW prices AS SELECT 700 / id AS price FROM generate_series(0, 100) id"""
+    )
+    import_tables(connection)
+    connection.execute(
+        """CREATE FUNCTION fetch_price() RETURNS int STABLE LANGUAGE plpgsql AS $$
+            DECLARE source refcursor = 'price_list'; price int;
+            BEGIN FETCH source INTO price; RETURN price; END$$;
+        CREATE FUNCTION fetch_prices() RETURNS SETOF int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN NEXT fetch_price(); END'"""
+    )
+    with suppress(psycopg.errors.DivisionByZero), connection.transaction():
+        connection.execute(
+            """WITH moved AS (DELETE FROM orders WHERE id <= 50 RETURNING id)
+            INSERT INTO archive TABLE moved; DECLARE price_list CURSOR FOR TABLE prices"""
+        )
+        connection.execute(f"SELECT sum(coalesce(amount, {price})) FROM orders")
+    query = "SELECT count(*) FROM (SELECT id FROM orders UNION ALL TABLE archive)"
+    assert connection.execute(query).fetchone() == (100,)

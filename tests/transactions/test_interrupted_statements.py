@@ -43,3 +43,24 @@ def test_queued_read_survives_the_growth_from_one_node(start_cluster):
     cluster.resize(2)
     blocker.cancel()
     assert result.result(120).fetchone() == (1_000_000,)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.QueryCanceled, reason="the block awaits the earlier write"
+)
+def test_timeout_in_an_exception_block_keeps_earlier_writes(start_cluster):
+    cluster = start_cluster(2, {"mpp.peer_timeout": "5min"})
+    create_accounts(cluster)
+    connection = cluster.connect(autocommit=False)
+    connection.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+    with ExitStack() as pauses:
+        for node in cluster.data_nodes:
+            pauses.enter_context(node.pause())
+        connection.execute(
+            """SET LOCAL statement_timeout = '2s';
+            DO $$BEGIN PERFORM sum(balance) FROM accounts;
+            EXCEPTION WHEN query_canceled THEN NULL; END$$;
+            SET LOCAL statement_timeout = 0"""
+        )
+    connection.commit()
+    assert cluster.fetch_value("SELECT sum(balance) FROM accounts") == 1

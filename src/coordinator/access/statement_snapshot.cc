@@ -7,6 +7,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "catalog/pg_inherits.h"
 #include "utils/snapmgr.h"
 }
 
@@ -26,13 +27,24 @@ bool reads_newer_storage(const QueryDesc& query) {
   return false;
 }
 
+// C-style code. The plan may lack a child to which rows have moved since the old snapshot.
+bool may_read_children(const QueryDesc& query) {
+  foreach_node(RangeTblEntry, entry, query.plannedstmt->rtable) {
+    if (entry->rtekind == RTE_RELATION &&
+        (entry->relkind == RELKIND_PARTITIONED_TABLE || has_subclass(entry->relid))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void renew_outdated_snapshot(QueryDesc* query) {
   const CommandDest destination = query->dest->mydest;
   if ((destination != DestCopyOut && destination != DestTransientRel) ||
       IsolationUsesXactSnapshot() || is_reading_past() ||
-      !call_cpp([&] { return reads_newer_storage(*query); })) {
+      !call_cpp([&] { return reads_newer_storage(*query); }) || may_read_children(*query)) {
     return;
   }
   // Both statements have pushed a copy of their snapshot for this query.

@@ -393,7 +393,10 @@ void prepare_commit() {
   if (!is_commit_synchronous()) return;
   require_commit_quorum();
   state.is_synchronous = true;
-  begin_commit_replication();
+}
+
+void prepare_commit_decision() {
+  if (state.is_synchronous) begin_commit_replication();
 }
 
 void prepare_two_phase_decision() {

@@ -70,8 +70,11 @@ void set_write_callbacks(void (*flush)(), void (*send_final)());
 
 // The remaining functions are stages of PostgreSQL's transaction callbacks.
 
-// Phase one. If it returns, PostgreSQL's commit record is the decision.
+// Phase one.
 void prepare_commit();
+// Follows the commits of foreign servers, because it defers cancels. If it returns, PostgreSQL's
+// commit record is the decision.
+void prepare_commit_decision();
 // Phase two, once the outcome is visible.
 void end_transaction(bool is_committed) noexcept;
 // Throws if the transaction has written or locked rows. Called for PREPARE TRANSACTION.

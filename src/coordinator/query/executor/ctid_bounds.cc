@@ -35,6 +35,14 @@ void check_comparison(ScanState& scan, const OpExpr& comparison) {
   if (!IsA(value, Const) || value->constisnull) return;
   const std::optional<uint64_t> end_block = find_end_block(
       *DatumGetItemPointer(value->constvalue), function_oid == F_TIDLE || function_oid == F_TIDGE);
+  // Such a bound has come from another row.
+  if (ItemPointerGetOffsetNumberNoCheck(DatumGetItemPointer(value->constvalue)) ==
+          FirstOffsetNumber &&
+      has_descendant(bound, [](Node* node, Index) {
+        return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXEC;
+      })) {
+    return;
+  }
   // Clients write an open end as the highest signed or unsigned block number.
   if (!end_block || *end_block >= INT32_MAX) return;
   const TableSize size = measure_table(scan.ss_currentRelation);
