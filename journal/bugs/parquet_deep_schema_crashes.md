@@ -6,7 +6,7 @@
 
 **Cause.** Arrow builds the schema by unbounded recursion.
 
-**Fix.** `check_schema_depth` walks the footer with Thrift first, and refuses more than 256 levels. Thrift's limit on
+**Fix.** `check_footer_limits` walks the footer with Thrift first, and refuses more than 256 levels. Thrift's limit on
 list sizes was no alternative: it also bounds the row groups.
 
 **Cost.** The footer is read twice.

@@ -10,10 +10,10 @@
 
 #include "formats/arrow_status.h"
 #include "formats/column_names.h"
+#include "formats/footer_limits.h"
 #include "formats/int96_rounding.h"
 #include "formats/limited_memory_pool.h"
 #include "formats/packed_row_group.h"
-#include "formats/schema_depth.h"
 #include "formats/value_formatter.h"
 
 namespace mpp {
@@ -176,7 +176,7 @@ class ArrowParquetFile final : public ParquetFile {
                    MemoryLimit limit)
       : pool_(std::move(limit)), path_(std::move(path)) {
     input_ = get_result_value(arrow::io::ReadableFile::Open(descriptor, &pool_), path_);
-    check_schema_depth(*input_, path_);
+    check_footer_limits(*input_, path_, pool_.get_max_bytes());
     parquet::ReaderProperties properties(&pool_);
     properties.enable_buffered_stream();
     open_file(properties, nullptr, columns, 0);

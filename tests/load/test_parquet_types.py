@@ -155,3 +155,14 @@ def test_deep_schema_is_refused(connection, directory, option):
     name = "{node_index}" if option else "0"
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="more than 256 levels"):
         connection.execute(f"COPY t FROM '{directory}/{name}' (FORMAT parquet{option})")
+
+
+def test_large_footer_is_refused(connection, directory):
+    # In Thrift's compact encoding: one INT32, and a row group with a million column chunks.
+    schema = b"\x15\x02\x19\x2c\x48\x01s\x15\x02\x00\x15\x02\x25\x00\x18\x01v\x00"
+    row_group = b"\x19\xfc\xc0\x84\x3d" + b"\x26\x00\x00" * 1_000_000 + b"\x16\x00\x16\x02\x00"
+    footer = schema + b"\x16\x02\x19\x1c" + row_group + b"\x00"
+    (directory / "f").write_bytes(b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1")
+    connection.execute("CREATE TABLE t (v int)")
+    with pytest.raises(psycopg.errors.OutOfMemory, match="decoding needs more than"):
+        connection.execute(f"COPY t FROM '{directory}/f' (FORMAT parquet)")

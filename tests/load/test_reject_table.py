@@ -96,3 +96,12 @@ def test_null_that_is_not_inserted_is_not_rejected(connection):
     assert [row[4] for row in get_rejects(connection)] == ["2,"]
     assert connection.execute("SELECT sum(id) FROM t").fetchone() == (8,)
     assert connection.execute("SELECT name FROM parent WHERE id = 2").fetchall() == [("none",)]
+
+
+def test_where_clause_is_evaluated_once(connection):
+    connection.execute("ALTER TABLE t ADD number serial")
+    statement = f"COPY t (id, name) FROM STDIN (FORMAT csv, {OPTIONS}) WHERE number % 2 = 0"
+    with connection.cursor().copy(statement) as copy:
+        copy.write("1,\n2,a\n3,\n" * 20)
+    assert {row[4] for row in get_rejects(connection)} <= {"1,", "3,"}
+    assert connection.execute("SELECT DISTINCT id, number % 2 FROM t").fetchall() == [(2, 0)]

@@ -64,18 +64,26 @@ RowReader::RowReader(CopyFromState state, const CopyFormat& format, RejectTable*
 
 bool RowReader::read_row(CopyFromState state, ExprContext* context, Datum* values, bool* nulls) {
   auto& reader = const_cast<RowReader&>(static_cast<const RowReader&>(*state->routine));
-  const bool is_json = reader.format_.file_format == FileFormat::kJsonLines;
+  while (reader.read_line(context, values, nulls)) {
+    state->cur_attname = state->cur_attval = nullptr;
+    if (!std::exchange(reader.is_row_excluded_, false)) return true;
+    ResetExprContext(context);
+  }
+  return false;
+}
+
+bool RowReader::read_line(ExprContext* context, Datum* values, bool* nulls) {
+  const bool is_json = format_.file_format == FileFormat::kJsonLines;
   char** fields = nullptr;
   int field_count = 0;
   do {
     CHECK_FOR_INTERRUPTS();
-    if (!NextCopyFromRawFields(state, &fields, &field_count)) return false;
-  } while (is_json && state->line_buf.data[strspn(state->line_buf.data, " \t")] == '\0');
+    if (!NextCopyFromRawFields(state_, &fields, &field_count)) return false;
+  } while (is_json && state_->line_buf.data[strspn(state_->line_buf.data, " \t")] == '\0');
   const bool is_valid =
-      (is_json ? reader.split_json_fields() : reader.check_field_count(field_count)) &&
-      reader.convert_fields(is_json ? reader.json_fields_.data() : fields, context, values, nulls);
-  if (!is_valid) reader.reject_row();
-  state->cur_attname = state->cur_attval = nullptr;
+      (is_json ? split_json_fields() : check_field_count(field_count)) &&
+      convert_fields(is_json ? json_fields_.data() : fields, context, values, nulls);
+  if (!is_valid) reject_row();
   return true;
 }
 
@@ -128,7 +136,9 @@ bool RowReader::check_not_null(ExprContext* context, Datum* values, bool* nulls)
     Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(state_->rel), number - 1);
     if (!nulls[number - 1] || !attribute->attnotnull) continue;
     if (!has_insert_trigger_) has_insert_trigger_ = has_before_insert_trigger(state_->rel);
-    if (*has_insert_trigger_ || !is_included(context, values, nulls)) return true;
+    if (*has_insert_trigger_) return true;
+    is_row_excluded_ = !is_included(context, values, nulls);
+    if (is_row_excluded_) return true;
     state_->cur_attname = NameStr(attribute->attname);
     state_->cur_attval = nullptr;
     return report_error(
@@ -138,7 +148,7 @@ bool RowReader::check_not_null(ExprContext* context, Datum* values, bool* nulls)
   return true;
 }
 
-// PostgreSQL evaluates the defaults and the WHERE clause again for a row that this excludes.
+// PostgreSQL does not get the row afterwards, so this is its only evaluation of the WHERE clause.
 bool RowReader::is_included(ExprContext* context, Datum* values, bool* nulls) {
   if (state_->qualexpr == nullptr) return true;
   TupleDesc descriptor = RelationGetDescr(state_->rel);

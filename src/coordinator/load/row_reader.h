@@ -29,6 +29,8 @@ class RowReader : CopyFromRoutine {
  private:
   // C-style code, as are the methods below.
   static bool read_row(CopyFromState state, ExprContext* context, Datum* values, bool* nulls);
+  // Returns false at the end of the input.
+  bool read_line(ExprContext* context, Datum* values, bool* nulls);
   // These four save or raise the error of an invalid line, and return false for it.
   bool split_json_fields();
   bool check_field_count(int field_count);
@@ -45,6 +47,8 @@ class RowReader : CopyFromRoutine {
   const LocateRow locate_row_;
   // Set at the first NULL for a NOT NULL column.
   std::optional<bool> has_insert_trigger_;
+  // The current row has such a NULL, and fails the WHERE clause.
+  bool is_row_excluded_ = false;
   // Of the current JSON line.
   std::string texts_;
   std::vector<FieldSpan> spans_;
