@@ -1,4 +1,4 @@
-# ANALYZE omits some uncommitted changes from its row count
+# ANALYZE omits some uncommitted changes from its row count (open)
 
 - **Found by:** Independent testing of 0.3.0.
 - **Symptom:** `reltuples` includes the rows that the transaction has deleted, and omits those that it inserted

@@ -1,4 +1,4 @@
-# ADD PRIMARY KEY reports a NULL before a duplicate
+# ADD PRIMARY KEY reports a NULL before a duplicate (open)
 
 - **Found by:** Independent testing of 0.3.0.
 - **Symptom:** A key with both fails with 23502, as in 0.2.1. PostgreSQL reports 23505.

@@ -62,16 +62,18 @@ def test_follower_adopts_again_after_its_late_vacuum(start_cluster):
     insert = "INSERT INTO facts SELECT id, md5(id::text) FROM generate_series(1, {}) id"
     for _ in range(2):
         cluster.execute(insert.format(10_000))
-    loaded_keys = list_content_keys(first_node)
     second_node.arm_fault("cleanup_before_removal", "pause")
     with ThreadPoolExecutor() as executor:
         vacuum = executor.submit(cluster.execute, "VACUUM facts")
         try:
-            wait_until(lambda: list_content_keys(second_node) - loaded_keys)
+            merged_keys = wait_until(lambda: list_content_keys(first_node))
+            wait_until(lambda: merged_keys <= list_content_keys(second_node))
             cluster.execute(insert.format(20_000))
+            # Its vote follows the outcome of the load, whose segment can then be merged.
+            cluster.execute(insert.format(1))
         finally:
             second_node.disarm_all_faults()
         vacuum.result()
     wait_until(lambda: list_content_keys(first_node) == list_content_keys(second_node))
     first_node.kill()
-    assert cluster.fetch_value("SELECT count(*) FROM facts") == 40_000
+    assert cluster.fetch_value("SELECT count(*) FROM facts") == 40_001
