@@ -73,6 +73,17 @@ void set_owner(const fs::path& path, std::optional<Account> account) {
                     "change the owner of", path);
 }
 
+Settings compute_server_settings(const ClusterConfig& config, const Server& server,
+                                 const LaunchContext& context) {
+  Settings settings = compute_settings(config, server.get_node(), context.runtime);
+  if (settings.contains("primary_conninfo")) {
+    const std::string suffix =
+        read_first_line(server.get_data_directory() / mpp::kReplicaNameSuffixFileName);
+    for (const char* name : {"primary_conninfo", "primary_slot_name"}) settings[name] += suffix;
+  }
+  return settings;
+}
+
 void configure_server(const ClusterConfig& config, const Server& server,
                       const LaunchContext& context) {
   const fs::path& directory = server.get_data_directory();
@@ -81,12 +92,8 @@ void configure_server(const ClusterConfig& config, const Server& server,
       !absl::StrContains(read_file(path).value_or(""), format_include_line())) {
     throw_error("file \"{}\" lacks its last line, {}", path.string(), format_include_line());
   }
-  Settings settings = compute_settings(config, server.get_node(), context.runtime);
+  Settings settings = compute_server_settings(config, server, context);
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
-  if (settings.contains("primary_conninfo")) {
-    const std::string suffix = read_first_line(directory / mpp::kReplicaNameSuffixFileName);
-    for (const char* name : {"primary_conninfo", "primary_slot_name"}) settings[name] += suffix;
-  }
   write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
   upgrade_client_rules(directory, context.account);

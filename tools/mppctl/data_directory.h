@@ -28,6 +28,10 @@ void set_owner(const fs::path& path, std::optional<Account> account);
 void configure_server(const ClusterConfig& config, const Server& server,
                       const LaunchContext& context);
 
+// As compute_settings(), with the replica name that is stored in the data directory.
+Settings compute_server_settings(const ClusterConfig& config, const Server& server,
+                                 const LaunchContext& context);
+
 // Overrides a setting until the next start. The running server must then reload its files.
 void append_setting(const Server& server, const std::string& name, const std::string& value);
 

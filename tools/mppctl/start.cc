@@ -304,8 +304,7 @@ void start_servers(const Options& options, bool may_repeat) {
       throw_error("the node is running; stop it to change settings");
     for (const Server& server : stopped_servers) {
       if (&server != &stopped_servers[0] && server.get_node().settings.empty()) continue;
-      validate_settings(server, compute_settings(config, server.get_node(), context.runtime),
-                        context);
+      validate_settings(server, compute_server_settings(config, server, context), context);
     }
   }
   if (stored) mark_edited_nodes(*stored, config, local_servers, context);
