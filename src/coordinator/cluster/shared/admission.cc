@@ -401,6 +401,8 @@ uint32_t estimate_running_query_count() {
                          get_max_running_query_count());
 }
 
+bool has_queued_queries() { return queue->queued_count > 0; }
+
 bool admit_queued_queries() {
   if (queue->queued_count > 0) change_queue([] {});
   return queue->queued_count > 0;

@@ -56,6 +56,8 @@ struct AdmissionEntry {
 std::vector<AdmissionEntry> list_admission_entries();
 // Returns about how many queries hold a grant. Takes no lock.
 uint32_t estimate_running_query_count();
+// Takes no lock.
+bool has_queued_queries();
 
 // Admits the queued queries that fit because a holder has become idle. The dispatcher calls it
 // often for as long as it returns true, which means that queries remain queued.

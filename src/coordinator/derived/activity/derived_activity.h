@@ -28,6 +28,8 @@ inline constexpr size_t kBuilderTaskCount = 5;
 
 // An entry of the queue in worker/task_queue.h.
 struct TaskState {
+  // The pause after the last fold applies to all folds of the database.
+  std::chrono::steady_clock::time_point fold_pause_end_time;
   // By BuilderTask.
   std::array<std::optional<std::chrono::steady_clock::time_point>, kBuilderTaskCount> request_times;
   // The following fields apply unless this is 0.

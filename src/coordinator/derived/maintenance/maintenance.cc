@@ -168,7 +168,7 @@ std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
 
 void advance_derived_table(Oid object_oid) {
   const std::optional<DerivedTable> table = lock_derived_table(object_oid);
-  if (table && has_dependent_definition(*table)) return;
+  if (table && !table->is_valid && has_dependent_definition(*table)) return;
   if (!try_advance_derived_table(object_oid)) build_derived_table(object_oid);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 
 namespace mpp {
@@ -15,10 +16,14 @@ constexpr std::chrono::minutes kLongTaskTimeout{1};
 constexpr int kTimeoutPerExpectedDuration = 4;
 // Advances that are requested within this time after a fold run before it.
 constexpr std::chrono::seconds kMaxFoldDelay{30};
+// Folds take a fifth of the time at most, except for overdue ones without load.
+constexpr int kPausePerFoldDuration = 4;
 // Per data node. With more pending rows, the deletions in a copy may touch all its row groups.
-constexpr uint64_t kBacklogRowCountPerLevel = 20'000;
+constexpr uint64_t kMinLargeBacklogRowCount = 20'000;
+// Per data node. Under load, small changes accumulate first, and share the cost of one advance.
+constexpr uint64_t kRowCountPerPriorityLevel = 100'000;
 constexpr int kBuildPriority = 1;
-constexpr int kAdvancePriority = 3;
+constexpr int kAdvancePriority = 2;
 // The maximum of mpp.priority.
 constexpr int kMaxPriority = 100;
 
@@ -39,9 +44,11 @@ class TaskQueue {
     for (const auto& [key, activity] : entries_) {
       const TaskState& tasks = activity.tasks;
       const bool is_running = tasks.builder_pid != 0;
-      has_backlog_ |= get_backlog_level(activity) > 0 &&
-                      (tasks.request_times[get_index(BuilderTask::kAdvance)] ||
-                       (is_running && tasks.running_task == BuilderTask::kAdvance));
+      is_under_load_ |= has_large_backlog(activity) &&
+                        (tasks.request_times[get_index(BuilderTask::kAdvance)] ||
+                         (is_running && tasks.running_task == BuilderTask::kAdvance));
+      is_fold_paused_ |= now_ < tasks.fold_pause_end_time ||
+                         (is_running && tasks.running_task == BuilderTask::kFold);
       if (!is_running) continue;
       ++(is_running_long(activity) ? long_task_count_ : short_task_count_);
     }
@@ -87,19 +94,23 @@ class TaskQueue {
   [[nodiscard]] int get_priority(const DerivedActivity& activity, BuilderTask task) const {
     if (task == BuilderTask::kCount) return kMaxPriority;
     if (task == BuilderTask::kBuild) return kBuildPriority;
-    return static_cast<int>(
-        std::min<uint64_t>(kAdvancePriority + get_backlog_level(activity), kMaxPriority));
+    const uint64_t level_count = get_node_backlog(activity) / kRowCountPerPriorityLevel;
+    return static_cast<int>(std::min<uint64_t>(kAdvancePriority + level_count, kMaxPriority));
   }
 
   [[nodiscard]] bool is_expected_long(const DerivedActivity& activity, BuilderTask task) const {
     return task == BuilderTask::kBuild || task == BuilderTask::kFold ||
-           (task == BuilderTask::kAdvance && get_backlog_level(activity) > 0) ||
+           (task == BuilderTask::kAdvance && has_large_backlog(activity)) ||
            get_expected_duration(activity, task) > kMaxShortTaskDuration;
   }
 
  private:
-  [[nodiscard]] uint64_t get_backlog_level(const DerivedActivity& activity) const {
-    return activity.pending_row_count.value_or(0) / (kBacklogRowCountPerLevel * node_count_);
+  [[nodiscard]] uint64_t get_node_backlog(const DerivedActivity& activity) const {
+    return activity.pending_row_count.value_or(0) / node_count_;
+  }
+
+  [[nodiscard]] bool has_large_backlog(const DerivedActivity& activity) const {
+    return get_node_backlog(activity) >= kMinLargeBacklogRowCount;
   }
 
   static Clock::duration get_expected_duration(const DerivedActivity& activity, BuilderTask task) {
@@ -131,7 +142,9 @@ class TaskQueue {
         if (!due_time || !(is_expected_long(activity, task) ? may_be_long : may_be_short)) continue;
         if (task == BuilderTask::kFold) {
           *due_time += kMaxFoldDelay;
-          if (has_backlog_ && now_ < *due_time) continue;
+          if (now_ < *due_time ? is_under_load_ || is_fold_paused_
+                               : is_under_load_ && is_fold_paused_)
+            continue;
         }
         if (!first || *due_time < first->due_time) first = {&entry, task, *due_time};
       }
@@ -144,7 +157,9 @@ class TaskQueue {
   const Clock::time_point now_ = Clock::now();
   int short_task_count_ = 0;
   int long_task_count_ = 0;
-  bool has_backlog_ = false;
+  // Queries wait for admission, or a large backlog for its advance.
+  bool is_under_load_ = has_queued_queries();
+  bool is_fold_paused_ = false;
 };
 
 void visit_task_queue(Oid database_oid, absl::FunctionRef<void(const TaskQueue&)> visit) {
@@ -189,6 +204,10 @@ void release_task(bool has_succeeded) {
       TaskState& tasks = activity.tasks;
       if (tasks.builder_pid != MyProcPid) continue;
       tasks.builder_pid = 0;
+      if (tasks.running_task == BuilderTask::kFold) {
+        tasks.fold_pause_end_time =
+            Clock::now() + kPausePerFoldDuration * (Clock::now() - tasks.start_time);
+      }
       Clock::duration& duration = activity.failed_durations[get_index(tasks.running_task)];
       duration =
           has_succeeded ? Clock::duration() : std::max(duration, Clock::now() - tasks.start_time);
