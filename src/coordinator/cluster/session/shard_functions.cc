@@ -85,9 +85,13 @@ void write_balance(RowWriter write_row) {
              BoolGetDatum(summary.is_upgrade_pending)});
 }
 
+// Omits the nodes that a resize has removed since the summary was made.
 Field make_node_list(std::span<const NodeIndex> node_indexes) {
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   std::vector<std::string> names;
-  for (const NodeIndex index : node_indexes) names.push_back(get_data_nodes()[index].name);
+  for (const NodeIndex index : node_indexes) {
+    if (index < nodes.size()) names.push_back(nodes[index].name);
+  }
   return make_text(absl::StrJoin(names, ", "));
 }
 
@@ -98,7 +102,7 @@ void write_lost_shards(RowWriter write_row) {
   for (const LostShard& lost : summary.lost_shards) {
     write_row({make_integer(get_shard_number(lost.shard_id)),
                make_text(kStateNames[static_cast<int>(lost.state)]),
-               make_node_name(lost.node_index), make_text(get_source_name(lost)),
+               make_node_list({&lost.node_index, 1}), make_text(get_source_name(lost)),
                make_timestamp(lost.stale_since), make_node_list(lost.down_nodes),
                make_node_list(lost.alternative_nodes)});
   }
