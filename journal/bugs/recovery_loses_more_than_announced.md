@@ -9,8 +9,6 @@
 - **Fix:** The node repeats the splits on its old replica, so the rows are recovered. An acceptance covers only what was known; an
   absent or damaged source needs another, and the command prints the new plan. An unusable `--from` is an error before any change. Nodes report
   their prepared transactions; one without a status makes the replica stale since an unknown time, and the recovery omits it.
-- **Limit:** The layout does not record the parent of a shard, so the smallest allocated range that divides into it counts. If an
-  abandoned split into fewer parts also fits, or the table has lost its distribution column since, round-robin rows can be divided
-  differently than in the surviving shards.
+- **Limit:** Round-robin rows can be divided differently than in the surviving shards; see `repeated_split_divides_differently.md`.
 - **Tests:** `tests/replication/test_recovery_sources.py`, `split_history_test.cc`, and the seeded `OldDisksSupplyAllTheirRows`.
 - **Cost:** New fields of cluster version 7 in `RecoverReplica` and `ReplicaStatus`. The command may have to be repeated.

@@ -99,8 +99,10 @@ void add_commands(CLI::App& application, Options& options) {
   recover->add_flag("--accept-data-loss", options.accepts_data_loss,
                     "Permanently discard the commits that those copies lack");
   recover
-      ->add_flag("--force", options.is_forced,
-                 "Empty a shard even if a node that is down may have its only copy")
+      ->add_flag(
+          "--force", options.is_forced,
+          "Empty a shard even if a node that is down may have its only copy, and split an old "
+          "disk even if a table may then lose or duplicate rows")
       ->needs("--accept-data-loss");
   recover
       ->add_option("--from", options.source_node_names,

@@ -31,6 +31,11 @@ struct LostShard {
   bool is_alternative = false;
 
   [[nodiscard]] bool needs_acceptance() const { return state == "needs acceptance"; }
+  // The source `none` can stand for an unread old disk while a node is down.
+  [[nodiscard]] bool may_use_old_disk() const {
+    return needs_acceptance() && (is_alternative || source.ends_with("old disk") ||
+                                  (source == "none" && !down_nodes.empty()));
+  }
   [[nodiscard]] std::string make_acceptance_statement() const {
     return fmt::format("SELECT mpp.accept_data_loss({}, '{}', '{}')", shard,
                        absl::StrReplaceAll(node, {{"'", "''"}}), source);
@@ -148,6 +153,38 @@ void check_acceptance(const LostShard& shard, const Options& options) {
   }
 }
 
+// A split retires the id of its shard, and gives higher ids to the parts.
+bool has_split_shards(CoordinatorClient& coordinator, Clock::time_point deadline) {
+  constexpr char kQuery[] = R"(
+      SELECT max(shard) >= count(*)
+      FROM (SELECT shard FROM mpp.shards WHERE state = 'synchronized'
+            UNION SELECT shard FROM mpp.lost_shards) AS shards
+      WHERE shard >= 0)";
+  return coordinator.execute_statement(kQuery, deadline).at(0).at(0) == "t";
+}
+
+// Nothing records whether a split has divided a table that lost its distribution column by hash or
+// round-robin, nor which column that was. Throws if a table may be such a one.
+void check_dropped_columns(const ClusterConfig& config, const NodeConfig& coordinator_node) {
+  constexpr char kQuery[] = R"(
+      SELECT format('%I.%s', current_database(), (pg_identify_object(
+                    'pg_class'::regclass, table_name, 0)).identity)
+      FROM mpp.tables
+      WHERE placement = 'round-robin'
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_name AND attisdropped)
+      ORDER BY 1)";
+  std::vector<std::string> table_names;
+  visit_databases(config, coordinator_node, false, [&](Connection& database) {
+    for (const auto& row : database.execute_statement(kQuery)) table_names.push_back(row[0]);
+  });
+  if (table_names.empty()) return;
+  throw_error(
+      "nothing was changed, because these round-robin tables have a dropped column, and may lose "
+      "or duplicate older rows if an old disk is from before a resize: {}; keep a copy of that "
+      "disk, add --force, and reload those tables afterward",
+      absl::StrJoin(table_names, ", "));
+}
+
 // A recovered shard still has the tables whose drop it has lost.
 void drop_unused_storages(const ClusterConfig& config, const NodeConfig& coordinator_node) {
   constexpr char kDescriptionQuery[] = R"(
@@ -208,8 +245,18 @@ void recover_shards(const Options& options) {
         "If a missing commit has rewritten a table, as VACUUM FULL does, that table also loses its "
         "older rows in the shard.\n");
   }
+  const bool may_repeat_splits = std::ranges::any_of(plans, &LostShard::may_use_old_disk) &&
+                                 has_split_shards(coordinator, deadline);
+  if (may_repeat_splits) {
+    fmt::print(
+        "If an old disk is from before a resize, a round-robin table may lose or duplicate older "
+        "rows if its distribution column was dropped, or if the number of nodes changed again "
+        "during that resize.\n");
+  }
   std::fflush(stdout);
   for (const LostShard& plan : plans) check_acceptance(plan, options);
+  if (may_repeat_splits && !options.is_forced)
+    check_dropped_columns(config, coordinator.get_node());
 
   // The activation of an old disk, or the verification of the files, can reveal a larger loss.
   std::vector<LostShard> changed_plans;

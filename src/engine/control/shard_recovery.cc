@@ -16,9 +16,9 @@ ShardRecovery::Source ShardRecovery::find_unsplit_source(const Shard& shard,
   if (!can_send_current_format()) return source;
   for (const ReplicaStatus& status : monitor_.get_node(node_index).report.replicas) {
     auto splits = list_splits(editor_.get_next().bucket_ranges, status.replica, shard.id);
-    // A split must read every file.
-    if (splits.empty() || status.is_damaged) continue;
-    if (source.splits.empty() || splits.size() < source.splits.size())
+    if (splits.empty()) continue;
+    if (source.splits.empty() || std::pair(status.is_damaged, splits.size()) <
+                                     std::pair(source.is_damaged(), source.splits.size()))
       source = {.kind = RecoverySource::kOldDisk,
                 .status = &status,
                 .splits = std::move(splits),
@@ -132,6 +132,12 @@ LostShard ShardRecovery::plan_recovery(const Shard& shard,
     if (index != plan.node_index && (!is_older || (plan.is_damaged && !source.is_damaged())))
       plan.alternative_nodes.push_back(index);
   }
+  // Only a guess says that this unread disk has the shard, which must not fence a down node without
+  // the operator's acceptance of losing all rows. The node stays chosen, in case it has some.
+  if (best_source.is_unsplit && best_source.status == nullptr && !plan.down_nodes.empty()) {
+    plan.source = RecoverySource::kNone;
+    plan.alternative_nodes.clear();
+  }
   if (!best_rank) plan.state = std::min(find_state(shard, {}), RecoveryState::kWaiting);
   return plan;
 }
@@ -176,7 +182,7 @@ void ShardRecovery::accept_data_loss(const Shard& shard, const LostShard& plan) 
     editor_.fence_shard(plan.shard_id, plan.node_index);
   }
   acceptances_[plan.shard_id] = {*editor_.get_next().map.find_shard(plan.shard_id), plan.node_index,
-                                 source.kind == RecoverySource::kNone, source.is_damaged(),
+                                 plan.source == RecoverySource::kNone, source.is_damaged(),
                                  source.is_complete()};
 }
 

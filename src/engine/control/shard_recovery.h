@@ -59,7 +59,7 @@ class ShardRecovery {
 
   // Returns nullopt if the node is not connected, or has not reported its replicas.
   [[nodiscard]] std::optional<Source> find_source(const Shard& shard, NodeIndex node_index) const;
-  // Returns the node's newest intact replica from before the shard was split off, if any.
+  // Returns the node's newest replica from before the shard was split off, preferring intact ones.
   [[nodiscard]] Source find_unsplit_source(const Shard& shard, NodeIndex node_index) const;
   // Returns whether a recovery from the node's `source` loses at most what has been accepted.
   [[nodiscard]] bool is_accepted(const Shard& shard, NodeIndex node_index,

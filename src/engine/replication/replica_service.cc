@@ -206,22 +206,27 @@ void ReplicaService::handle(const Requester& requester, RecoverReplica request) 
          [this, requester, request = std::move(request)] { recover_replica(requester, request); });
 }
 
-void ReplicaService::verify_files(const Requester& requester, ShardReplica replica) {
+size_t ReplicaService::count_damaged_files(const Requester& requester, ShardReplica replica) {
   NodeStore::Lock lock = store_.acquire_lock();
   const auto segments = store_.list_segments(replica);
   lock.unlock();
-  const auto damaged_count = std::ranges::count_if(segments, [&](const auto& stored) {
+  return std::ranges::count_if(segments, [&](const auto& stored) {
     environment_.replies.check_is_current(requester);
     return !stored->metadata.file_name.empty() && !is_file_intact(environment_.files, *stored);
   });
-  if (damaged_count == 0) return;
-  throw_error(sqlstate::kDataCorrupted, "{} segment files of shard {} are damaged", damaged_count,
-              replica.shard_id);
 }
 
-void ReplicaService::recover_replica(const Requester& requester, const RecoverReplica& request) {
+void ReplicaService::recover_replica(const Requester& requester, RecoverReplica request) {
   const ShardReplica source = request.get_source();
-  if (request.is_preparation && request.verifies_files) verify_files(requester, source);
+  // The loss of the damaged files has been accepted, and a split cannot divide them.
+  const bool omits_damaged_files = !request.verifies_files && !request.splits.empty();
+  if (request.is_preparation && (request.verifies_files || omits_damaged_files)) {
+    const size_t damaged_count = count_damaged_files(requester, source);
+    if (damaged_count > 0 && request.verifies_files) {
+      throw_error(sqlstate::kDataCorrupted, "{} segment files of shard {} are damaged",
+                  damaged_count, source.shard_id);
+    }
+  }
   ReplicaImage image;
   if (request.is_preparation) {
     const NodeStore::Lock lock = store_.acquire_lock();
@@ -232,6 +237,9 @@ void ReplicaService::recover_replica(const Requester& requester, const RecoverRe
         [&]() MPP_REQUIRES(store_) { image = store_.export_recovery_source(source); },
         request.forgotten_gxids);
   }
+  if (omits_damaged_files)
+    omit_damaged_segments(image, request.splits.front(),
+                          list_damaged_file_names(environment_.files));
   image = extract_recovered_image(
       std::move(image), request, environment_.builder,
       std::bind_front(&StagingArea::get_or_make_entry, &staging_, request.replica));

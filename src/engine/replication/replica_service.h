@@ -41,9 +41,9 @@ class ReplicaService {
   void submit(WorkerPool& pool, const Requester& requester, Serve serve);
   void copy_replica(const Requester& requester, const CopyReplica& request);
   void split_replica(const Requester& requester, const SplitReplica& request);
-  void recover_replica(const Requester& requester, const RecoverReplica& request);
-  // Reads all files of the replica. Throws Error if one is damaged.
-  void verify_files(const Requester& requester, ShardReplica replica);
+  void recover_replica(const Requester& requester, RecoverReplica request);
+  // Reads all files of the replica. The node then reports the damaged ones.
+  size_t count_damaged_files(const Requester& requester, ShardReplica replica);
   // Calls `action` under the store's lock, as soon as the replica has no prepared transaction other
   // than those of `ignored_gxids`.
   void run_when_settled(const Requester& requester, ShardReplica replica,

@@ -171,6 +171,18 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
   return result;
 }
 
+void omit_damaged_segments(ReplicaImage& source, SplitReplica& request,
+                           const std::set<std::string>& damaged_file_names) {
+  for (TableImage& table : source.tables) {
+    // An omitted segment may be the one that shows the table's rule.
+    if (!table.segments.empty() && is_round_robin(table, request))
+      request.round_robin_storage_ids.push_back(table.record.table_id.storage_id);
+    std::erase_if(table.segments, [&](const SegmentImage& segment) {
+      return damaged_file_names.contains(segment.stored->metadata.file_name);
+    });
+  }
+}
+
 ReplicaImage extract_recovered_image(ReplicaImage source, const RecoverReplica& request,
                                      const SegmentBuilder& builder, SegmentPartCache cache) {
   const std::vector<SplitReplica>& splits = request.splits;

@@ -4,6 +4,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "engine/replica_protocol.h"
 #include "storage/table/table_image.h"
 
@@ -38,6 +40,11 @@ struct SplitImages {
 SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
                         const SegmentBuilder& builder, SegmentPartCache cache,
                         absl::FunctionRef<void(uint64_t)> before_rewrite);
+
+// Removes the segments that a split cannot read from `source`, and adjusts `request` so that it
+// divides the others as before.
+void omit_damaged_segments(ReplicaImage& source, SplitReplica& request,
+                           const std::set<std::string>& damaged_file_names);
 
 // Repeats request.splits on the image of their source, and returns the part that is the recovered
 // shard. Throws Error.
