@@ -207,3 +207,24 @@ def test_each_omitted_object_is_named(session):
     session.execute("INSERT INTO restored VALUES (1, 1)")
     with pytest.raises(errors.CheckViolation):
         session.execute("INSERT INTO restored VALUES (2, NULL)")
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+@pytest.mark.parametrize(("expression", "total"), [("gross", None), ("net + 1", 101)])
+def test_not_null_is_validated_after_a_new_virtual_expression(
+    session, expression, total, is_dropped
+):
+    run_statements(
+        session,
+        "CREATE TABLE ledger (net int, gross int, total int GENERATED ALWAYS AS (net) NOT NULL)",
+        "INSERT INTO ledger VALUES (100, NULL)",
+        CREATE_SNAPSHOT,
+        "UPDATE ledger SET gross = 119",
+        f"ALTER TABLE ledger ALTER total SET EXPRESSION AS ({expression})",
+    )
+    if is_dropped:
+        session.execute("DROP TABLE ledger")
+    omissions = ['constraint "ledger_total_not_null"'] if total is None else []
+    assert restore_ledger(session) == ([(100, None, total)], omissions)
+    definition = session.execute(DEFINITION, {"table": "restored"}).fetchall()
+    assert (("NOT NULL total",) in definition) == (total is not None)

@@ -101,6 +101,66 @@ def test_policy_with_a_builtin_query_is_refused(session, condition):
         session.execute("TABLE salaries")
 
 
+CREATE_PERMITTED_TYPES = """
+    CREATE FUNCTION is_permitted(int) RETURNS bool LANGUAGE sql STABLE
+        AS 'SELECT EXISTS (SELECT FROM permissions WHERE team = $1)';
+    CREATE DOMAIN permitted AS int CHECK (is_permitted(VALUE));
+    CREATE TYPE membership AS (team permitted);
+    CREATE TYPE action AS ENUM ('read');
+    CREATE FUNCTION list_teams(action) RETURNS json LANGUAGE sql STABLE
+        AS 'SELECT json_agg(team) FROM permissions';
+    CREATE CAST (action AS json) WITH FUNCTION list_teams"""
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "CREATE VIEW report AS SELECT * FROM salaries WHERE {}",
+        """ALTER TABLE salaries RENAME TO report; ALTER TABLE report ENABLE ROW LEVEL SECURITY;
+           CREATE POLICY own ON report USING ({})""",
+    ],
+    ids=["view", "policy"],
+)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "pg_input_is_valid(team::text, 'permitted')",
+        "(pg_input_error_info(team::text, 'permitted')).message IS NULL",
+        "cardinality(('{' || team || '}')::permitted[]) = 1",
+        "('(' || team || ')')::membership IS NOT NULL",
+        "record_in('(1)', 'membership'::regtype, -1) IS NOT NULL",
+        "jsonb_populate_record_valid(NULL::membership, jsonb_build_object('team', team))",
+        "JSON_VALUE(to_jsonb(team), '$' RETURNING permitted) IS NOT NULL",
+        "EXISTS (SELECT FROM jsonb_to_record(jsonb_build_object('t', team)) AS r (t permitted))",
+        "EXISTS (SELECT FROM XMLTABLE('/t' PASSING '<t>1</t>' COLUMNS t permitted PATH '.'))",
+        "to_jsonb('read'::action) @> to_jsonb(team)",
+    ],
+)
+def test_builtin_conversion_restores_no_permission(session, definition, condition):
+    session.execute(f"""
+        {CREATE_PERMITTED_TYPES}; {definition.format(condition)};
+        GRANT SELECT ON report, permissions TO analyst; SET ROLE analyst""")
+    assert session.execute("TABLE report").fetchall() == [(1, 900)]
+    session.execute("RESET ROLE; DELETE FROM permissions; SET ROLE analyst")
+    session.execute(READ_BASE)
+    with pytest.raises(
+        (errors.InsufficientPrivilege, errors.FeatureNotSupported), match="read_as_of"
+    ):
+        session.execute("TABLE report")
+
+
+def test_view_that_converts_no_domain_can_be_read(session):
+    session.execute(f"""
+        {CREATE_PERMITTED_TYPES};
+        CREATE TABLE teams AS SELECT 1::permitted AS team, 900 AS amount;
+        CREATE VIEW report AS SELECT team, to_jsonb(amount) FROM teams
+            WHERE pg_input_is_valid(amount::text, 'int') AND now() > '2000-01-01';
+        GRANT SELECT ON report TO analyst""")
+    session.execute("SELECT mpp.create_snapshot('later')")
+    session.execute("SET ROLE analyst; SET mpp.read_as_of = 'later'")
+    assert session.execute("TABLE report").fetchall() == [(1, 900)]
+
+
 @pytest.mark.parametrize(
     "body",
     [

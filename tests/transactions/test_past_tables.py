@@ -18,6 +18,10 @@ ATTACH_STAGED = "ALTER TABLE ledger ATTACH PARTITION staged FOR VALUES IN (3)"
 EXCHANGE_COLUMNS = """
     ALTER TABLE {0} RENAME debit TO other; ALTER TABLE {0} RENAME credit TO debit;
     ALTER TABLE {0} RENAME other TO credit"""
+EXCHANGE_ATTRIBUTES = """
+    ALTER TYPE {0} RENAME ATTRIBUTE debit TO other CASCADE;
+    ALTER TYPE {0} RENAME ATTRIBUTE credit TO debit CASCADE;
+    ALTER TYPE {0} RENAME ATTRIBUTE other TO credit CASCADE"""
 
 
 @pytest.fixture(scope="module")
@@ -56,8 +60,30 @@ def fetch_value(session, query):
         f"""{DETACH}; CREATE TABLE other (LIKE ledger) PARTITION BY LIST (month);
             ALTER TABLE other ATTACH PARTITION ledger_1 DEFAULT; {EXCHANGE_COLUMNS.format("other")};
             ALTER TABLE ledger ATTACH PARTITION other DEFAULT""",
+        f"""{DETACH}; ALTER TABLE ledger RENAME debit TO net; ALTER TABLE ledger ADD debit int;
+            ALTER TABLE ledger_1 ADD net int; {ATTACH}""",
+        f"{DETACH}; ALTER TABLE ledger DROP debit, ADD debit int; {ATTACH}",
+        f"""{DETACH}; {EXCHANGE_COLUMNS.format("ledger")};
+            CREATE TABLE other PARTITION OF ledger DEFAULT PARTITION BY LIST (month);
+            ALTER TABLE other ATTACH PARTITION ledger_1 DEFAULT""",
+        f"{DETACH}; {EXCHANGE_ATTRIBUTES.format('ledger_1')}; {ATTACH}",
+        f"""{DETACH}; CREATE TYPE entry AS (month int, debit int, credit int);
+            ALTER TABLE ledger_1 OF entry; {EXCHANGE_ATTRIBUTES.format("entry")};
+            ALTER TABLE ledger_1 NOT OF; {ATTACH}""",
     ],
-    ids=["recreated", "emptied", "new_parent", "replaced", "exchanged", "exchanged_by_parent"],
+    ids=[
+        "recreated",
+        "emptied",
+        "new_parent",
+        "replaced",
+        "exchanged",
+        "exchanged_by_parent",
+        "renamed_in_parent",
+        "replaced_in_parent",
+        "exchanged_in_root",
+        "exchanged_attributes",
+        "exchanged_by_type",
+    ],
 )
 def test_other_table_or_columns_have_no_history(session, statement):
     session.execute(statement)
@@ -141,6 +167,8 @@ def test_past_read_has_a_partition_that_is_attached_during_its_planning(session,
         ("NOT NULL DEFAULT 'EUR'", ""),
         ("DEFAULT 'EUR' CHECK (VALUE <> '')", ""),
         ("DEFAULT 'EUR' NOT NULL", "ALTER DOMAIN currency DROP DEFAULT"),
+        ("DEFAULT gen_random_uuid()", ""),
+        ("DEFAULT gen_random_uuid()", "ALTER DOMAIN currency DROP DEFAULT"),
     ],
 )
 def test_later_column_of_a_domain_is_not_null(session, domain, later_statement):

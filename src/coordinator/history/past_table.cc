@@ -7,11 +7,13 @@
 #include "postgres/catalog_rows.h"
 
 extern "C" {
+#include "access/genam.h"
 #include "access/sysattr.h"
 #include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_inherits.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
@@ -65,6 +67,29 @@ bool may_have_dropped_or_renamed_column(Oid table_oid, const RetainedSnapshot& p
            (creation == nullptr || get_inserter_gxid(row) != get_inserter_gxid(creation)) &&
            !is_row_in_snapshot(row, past);
   });
+}
+
+// C-style code. Returns the relation, and the typed tables of a composite type.
+List* list_renamed_relations(Oid relation_oid) {
+  List* oids = lappend_oid(NIL, relation_oid);
+  if (get_rel_relkind(relation_oid) != RELKIND_COMPOSITE_TYPE) return oids;
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_class_reloftype, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(get_rel_type_id(relation_oid)));
+  Relation catalog = table_open(RelationRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, nullptr, 1, &key);
+  while (HeapTuple row = systable_getnext(scan))
+    oids = lappend_oid(oids, get_form<FormData_pg_class>(row).oid);
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return oids;
+}
+
+// C-style code. ALTER TYPE ... RENAME ATTRIBUTE accepts a table too.
+bool is_column_rename(Node* statement) {
+  if (!IsA(statement, RenameStmt)) return false;
+  const ObjectType object_type = castNode(RenameStmt, statement)->renameType;
+  return object_type == OBJECT_COLUMN || object_type == OBJECT_ATTRIBUTE;
 }
 
 }  // namespace
@@ -140,15 +165,16 @@ std::optional<std::string> PastTable::describe_removed_member(const OidSet& late
   return std::nullopt;
 }
 
-// A child's columns are matched with its parent's by name, which can change while it is detached.
+// A member's columns are matched with the table's by name. Either can change while it is detached.
 std::optional<std::string> PastTable::describe_replaced_columns(const OidSet& later_oids) const {
   const Oid child_oid = find_child(later_oids, [&](Oid oid, HeapTuple link) {
     return member_oids_.contains(oid) && !is_row_in_snapshot(link, past_.state) &&
-           may_have_dropped_or_renamed_column(oid, past_.state);
+           (may_have_dropped_or_renamed_column(oid, past_.state) ||
+            may_have_dropped_or_renamed_column(table_oid_, past_.state));
   });
   if (child_oid == InvalidOid) return std::nullopt;
   return fmt::format(R"(After snapshot "{}", table "{}" was detached and attached again, )"
-                     "and one of its columns was dropped or renamed.",
+                     "and a column of it or of its parent was dropped or renamed.",
                      past_.name, find_table_name(child_oid));
 }
 
@@ -162,14 +188,18 @@ bool may_have_readable_rows(Oid member_oid) {
 // The renamed column's own row does not show the rename, because ATTACH PARTITION updates it too.
 void record_column_rename(UtilityCall call, UtilityStage next_stage) {
   Node* statement = call.plan->utilityStmt;
-  if (!IsA(statement, RenameStmt) || castNode(RenameStmt, statement)->renameType != OBJECT_COLUMN)
-    return next_stage(call);
+  if (!is_column_rename(statement)) return next_stage(call);
   next_stage(call);
   const Oid table_oid = RangeVarGetRelid(castNode(RenameStmt, statement)->relation, NoLock, true);
   if (table_oid == InvalidOid) return;
   CommandCounterIncrement();
+  List* member_oids = NIL;
+  foreach_oid(oid, list_renamed_relations(table_oid)) {
+    member_oids =
+        list_concat_unique_oid(find_all_inheritors(oid, AccessExclusiveLock, nullptr), member_oids);
+  }
   Relation catalog = table_open(AttributeRelationId, RowExclusiveLock);
-  foreach_oid(member_oid, find_all_inheritors(table_oid, AccessExclusiveLock, nullptr)) {
+  foreach_oid(member_oid, member_oids) {
     if (HeapTuple row = find_attribute_row(member_oid, kRenameAttribute))
       CatalogTupleUpdate(catalog, &row->t_self, row);
   }

@@ -7,6 +7,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/catalog/extension.h"
+#include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/history/automatic_snapshots.h"
 #include "postgres/datum_conversion.h"
@@ -116,8 +117,8 @@ void insert_record(Oid catalog_oid, RetiredStorage record) {
 Gxid assign_gxid() { return U64FromFullTransactionId(call_postgres(GetTopFullTransactionId)); }
 
 // Returns whether the column was added without a default, and so is NULL in the rows that precede
-// it. DROP DEFAULT would have updated its catalog row.
-bool has_never_had_default(const FormData_pg_attribute& attribute) {
+// it. DROP DEFAULT would have updated its catalog row, or that of its domain.
+bool has_never_had_default(const FormData_pg_attribute& attribute, const RetainedSnapshot& past) {
   const bool may_have_had_default =
       attribute.atthasdef || attribute.attnotnull || call_postgres([&] {
         HeapTuple row = SearchSysCacheCopyAttNum(attribute.attrelid, attribute.attnum);
@@ -125,15 +126,20 @@ bool has_never_had_default(const FormData_pg_attribute& attribute) {
                get_typdefault(attribute.atttypid) != nullptr;
       });
   if (may_have_had_default) return false;
+  if (call_postgres([&] { return get_typtype(attribute.atttypid); }) != TYPTYPE_DOMAIN) return true;
+  HeapTuple domain = call_postgres(
+      [&] { return SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(attribute.atttypid)); });
+  if ((domain->t_data->t_infomask & HEAP_UPDATED) != 0 && !is_row_in_snapshot(domain, past))
+    return false;
   // Every constraint is newer than the empty snapshot.
-  return call_postgres([&] { return get_typtype(attribute.atttypid); }) != TYPTYPE_DOMAIN ||
-         find_domain_constrained_since(attribute.atttypid, RetainedSnapshot()) == nullptr;
+  return find_domain_constrained_since(attribute.atttypid, RetainedSnapshot()) == nullptr;
 }
 
 // A rewrite discards the value that a new column has in the older rows, and a volatile default,
 // identity or generation expression never had a single one.
-std::optional<std::string> describe_unknown_value(const FormData_pg_attribute& attribute) {
-  if (attribute.atthasmissing || has_never_had_default(attribute)) return std::nullopt;
+std::optional<std::string> describe_unknown_value(const FormData_pg_attribute& attribute,
+                                                  const RetainedSnapshot& past) {
+  if (attribute.atthasmissing || has_never_had_default(attribute, past)) return std::nullopt;
   return fmt::format(R"(Column "{}" was added after the snapshot, and has no value for its rows.)",
                      NameStr(attribute.attname));
 }
@@ -234,7 +240,7 @@ TableDescriptor describe_retired_storage(Relation table, const RetiredStorage& s
         *TupleDescAttr(table->rd_att, column.column_number - 1);
     const bool is_new = index >= definition.columns.size();
     if (const auto detail =
-            is_new ? describe_unknown_value(attribute)
+            is_new ? describe_unknown_value(attribute, past)
                    : describe_column_change(attribute, definition.columns[index], past)) {
       throw_unavailable_rows(
           RelationGetRelationName(table), snapshot_name,

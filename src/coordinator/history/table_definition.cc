@@ -132,6 +132,20 @@ void read_constraints(Oid table_oid, Snapshot snapshot, TableDefinition& table) 
   }
 }
 
+// SET EXPRESSION on a virtual column rewrites no row, and validates only the current ones. So a
+// constraint that may read the column is no older than its expression.
+void add_virtual_column_gxids(Oid table_oid, Snapshot snapshot, TableDefinition& table) {
+  for (HeapTuple row : CatalogRows(AttrDefaultRelationId, AttrDefaultIndexId,
+                                   Anum_pg_attrdef_adrelid, table_oid, snapshot)) {
+    const AttrNumber number = get_form<FormData_pg_attrdef>(row).adnum;
+    if (table.columns.at(number - 1).generation_kind != ATTRIBUTE_GENERATED_VIRTUAL) continue;
+    for (ConstraintDefinition& constraint : table.constraints) {
+      if (constraint.kind == CONSTRAINT_CHECK || std::ranges::count(constraint.columns, number) > 0)
+        constraint.creator_gxid = std::max(constraint.creator_gxid, get_inserter_gxid(row));
+    }
+  }
+}
+
 void list_triggers_policies_and_rules(Oid table_oid, Snapshot snapshot, TableDefinition& table) {
   for (HeapTuple row : CatalogRows(TriggerRelationId, TriggerRelidNameIndexId,
                                    Anum_pg_trigger_tgrelid, table_oid, snapshot)) {
@@ -167,6 +181,7 @@ std::optional<TableDefinition> read_table_definition(Oid table_oid, Snapshot sna
   definition.placement = read_placement_labels(table_oid, table->relnatts);
   read_columns(table_oid, snapshot, definition);
   read_constraints(table_oid, snapshot, definition);
+  add_virtual_column_gxids(table_oid, snapshot, definition);
   list_triggers_policies_and_rules(table_oid, snapshot, definition);
   if (table->relrowsecurity) definition.omitted_objects.emplace_back("row security");
   return definition;

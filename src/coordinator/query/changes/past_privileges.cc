@@ -1,27 +1,86 @@
 #include "coordinator/query/changes/past_privileges.h"
 
+#include <algorithm>
+
 #include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/query/analysis/domain_checks.h"
 #include "coordinator/query/analysis/function_properties.h"
+#include "postgres/nested_types.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "rewrite/prs2lock.h"
 #include "rewrite/rowsecurity.h"
 #include "utils/acl.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rls.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
 namespace {
 
+// The other expressions have a built-in type, or one that is part of an argument's.
+constexpr NodeTag kTypedExpressionTags[] = {
+    T_Aggref,      T_ArrayCoerceExpr, T_ArrayExpr,          T_CoerceToDomain, T_CoerceToDomainValue,
+    T_CoerceViaIO, T_Const,           T_ConvertRowtypeExpr, T_FuncExpr,       T_JsonConstructorExpr,
+    T_JsonExpr,    T_Param,           T_RelabelType,        T_RowExpr,        T_SubLink,
+    T_Var,         T_WindowFunc};
+
+// Returns whether `predicate` holds for the type of an expression or defined column in `tree`.
+bool has_type(void* tree, bool (*predicate)(Oid)) {
+  return has_descendant(tree, [&](Node* node, Index) {
+    if (std::ranges::count(kTypedExpressionTags, nodeTag(node)) > 0)
+      return predicate(call_postgres([&] { return exprType(node); }));
+    const List* type_oids = IsA(node, TableFunc) ? as<TableFunc>(node)->coltypes : NIL;
+    if (IsA(node, RangeTblFunction)) type_oids = as<RangeTblFunction>(node)->funccoltypes;
+    foreach_oid(type_oid, type_oids) {
+      if (predicate(type_oid)) return true;
+    }
+    return false;
+  });
+}
+
+bool may_contain_user_type(Oid type_oid) {
+  return type_oid >= FirstNormalObjectId || type_oid == RECORDOID || type_oid == RECORDARRAYOID;
+}
+
+bool may_call_query(void* tree);
+
+// Input functions check nested domains, and the functions that build JSON call casts to json.
+bool may_conversion_call_query(Oid type_oid) {
+  if (type_oid < FirstNormalObjectId) return false;
+  foreach_oid(oid, call_postgres([&] { return list_nested_types(type_oid); })) {
+    if (oid >= FirstNormalObjectId &&
+        call_postgres([&] { return SearchSysCacheExists2(CASTSOURCETARGET, oid, JSONOID); }))
+      return true;
+  }
+  return may_call_query(list_nested_domain_checks(type_oid));
+}
+
+// Returns whether `node` parses a value of a type that an argument names. pg_input_is_valid() is
+// shippable only for a built-in type.
+bool parses_arbitrary_type(Node* node, const FunctionProperties& properties) {
+  const auto* call = as<FuncExpr>(node);
+  if (!IsA(node, FuncExpr) || call->args == NIL) return false;
+  return call->funcid == F_PG_INPUT_ERROR_INFO ||
+         (call->funcid == F_PG_INPUT_IS_VALID && !properties.is_shippable) ||
+         call_postgres([&] { return exprType(as_node(linitial(call->args))); }) == CSTRINGOID;
+}
+
 // Disregards subqueries. A user-defined function may be declared IMMUTABLE, and still run a query.
+// Every built-in conversion of arbitrary types is mutable. The fields of a record that it converts
+// can be defined anywhere in `tree`.
 bool may_call_query(void* tree) {
-  return has_descendant(tree, [](Node* node, Index) {
+  return has_descendant(tree, [&](Node* node, Index) {
     const FunctionProperties properties = analyze_node(node);
     return properties.is_user_defined || properties.may_run_query ||
+           parses_arbitrary_type(node, properties) ||
+           (properties.is_mutable() && has_type(node, may_contain_user_type) &&
+            has_type(tree, may_conversion_call_query)) ||
            (IsA(node, CoerceToDomain) &&
             may_call_query(list_domain_checks(as<CoerceToDomain>(node)->resulttype)));
   });
