@@ -1,5 +1,7 @@
 """A change scan reads each field with the type and collation that its column has under the lock."""
 
+from contextlib import suppress
+
 import pytest
 from psycopg import errors
 
@@ -84,3 +86,45 @@ def test_scan_that_waits_for_a_drop_fails(connection, connect):
     query = f"SELECT (data).amount FROM {CHANGES}"
     with pytest.raises(errors.SerializationFailure):
         run_behind(connection, "DROP TABLE ledger CASCADE", connect(), query).result(60)
+
+
+MIGRATION = """ALTER TABLE ledger RENAME amount TO old_amount; ALTER TABLE ledger ADD amount int;
+    UPDATE ledger SET amount = old_amount * 100, old_amount = 0"""
+
+
+@pytest.mark.parametrize("isolation", ["read committed", "repeatable read"])
+@pytest.mark.parametrize("condition", ["true", "EXISTS (TABLE ledger)"], ids=["planner", "parser"])
+def test_scan_that_waits_for_a_rename_fails(connection, connect, isolation, condition):
+    reader = connect()
+    reader.execute(f"SET default_transaction_isolation = '{isolation}'")
+    query = f"SELECT sum((data).amount) FROM {CHANGES} WHERE {condition}"
+    with pytest.raises(errors.SerializationFailure):
+        run_behind(connection, MIGRATION, reader, query).result(60)
+    assert reader.execute(query).fetchall() == [(10000,)]
+
+
+def test_scan_that_waits_for_the_rename_of_another_column_succeeds(connection, connect):
+    query = f"SELECT sum((data).amount) FROM {CHANGES}"
+    execution = run_behind(connection, "ALTER TABLE ledger RENAME note TO memo", connect(), query)
+    assert execution.result(60).fetchall() == [(100,)]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "true",
+        pytest.param(
+            "EXISTS (TABLE ledger)",
+            marks=pytest.mark.xfail(strict=True, reason="the parser's lock discards the old name"),
+        ),
+    ],
+)
+def test_open_transaction_reads_no_renamed_column(connection, connect, condition):
+    reader = connect()
+    query = f"SELECT sum((data).amount) FROM {CHANGES} WHERE {condition}"
+    for _ in range(2):
+        reader.execute(query)
+    reader.execute("BEGIN")
+    connection.execute(MIGRATION)
+    with suppress(errors.SerializationFailure):
+        assert reader.execute(query).fetchall() == [(10000,)]

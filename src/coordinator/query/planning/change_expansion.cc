@@ -9,7 +9,9 @@
 
 extern "C" {
 #include "access/htup_details.h"
+#include "access/sysattr.h"
 #include "access/table.h"
+#include "access/xact.h"
 #include "catalog/pg_collation_d.h"
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
@@ -26,7 +28,9 @@ extern "C" {
 #include "utils/catcache.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
+#include "utils/snapmgr.h"
 #include "utils/syscache.h"
+#include "utils/typcache.h"
 }
 
 namespace mpp {
@@ -267,8 +271,38 @@ bool track_calls(Node* node, void* context) {
   return expression_tree_walker_impl(node, track_calls, context);
 }
 
-// Returns whether `node` selects a field of one of the row types in `context`, with another
-// definition than the column has.
+struct LockedRowTypes {
+  List* type_oids = NIL;
+  // Copies of the descriptors that the type cache had before the locks were taken.
+  List* cached_descriptors = NIL;
+};
+
+// Returns whether another transaction has updated the column's catalog row after the active
+// snapshot.
+bool is_updated_after_snapshot(Oid table_oid, AttrNumber number) {
+  HeapTuple row = SearchSysCacheCopyAttNum(table_oid, number);
+  if (row == nullptr || !ActiveSnapshotSet()) return false;
+  const TransactionId xid = HeapTupleHeaderGetXmin(row->t_data);
+  return (row->t_data->t_infomask & HEAP_UPDATED) != 0 &&
+         !TransactionIdIsCurrentTransactionId(xid) && XidInMVCCSnapshot(xid, GetActiveSnapshot());
+}
+
+// The type cache no longer has the parsed name if an earlier lock has waited for the rename.
+// record_column_rename() updates the row of tableoid.
+bool may_be_renamed(const FormData_pg_attribute& column, Oid type_oid,
+                    const LockedRowTypes& types) {
+  foreach_ptr(TupleDescData, descriptor, types.cached_descriptors) {
+    if (descriptor->tdtypeid == type_oid && column.attnum <= descriptor->natts &&
+        strcmp(NameStr(TupleDescAttr(descriptor, column.attnum - 1)->attname),
+               NameStr(column.attname)) != 0)
+      return true;
+  }
+  return is_updated_after_snapshot(column.attrelid, column.attnum) &&
+         is_updated_after_snapshot(column.attrelid, TableOidAttributeNumber);
+}
+
+// Returns whether `node` selects a field of one of the LockedRowTypes in `context`, with another
+// name or definition than the column has.
 bool has_outdated_field(Node* node, void* context) {
   if (node == nullptr) return false;
   if (IsA(node, Query)) {
@@ -276,32 +310,39 @@ bool has_outdated_field(Node* node, void* context) {
                                   QTW_IGNORE_JOINALIASES);
   }
   const auto* field = as<FieldSelect>(node);
-  if (IsA(node, FieldSelect) && list_member_oid(as<List>(context), get_row_type(*field))) {
+  const auto& types = *as<LockedRowTypes>(context);
+  if (IsA(node, FieldSelect) && list_member_oid(types.type_oids, get_row_type(*field))) {
     HeapTuple row =
         SearchSysCacheCopyAttNum(get_typ_typrelid(get_row_type(*field)), field->fieldnum);
     if (row == nullptr) return true;
     const auto* column = as<FormData_pg_attribute>(GETSTRUCT(row));
     if (column->atttypid != field->resulttype || column->atttypmod != field->resulttypmod ||
-        column->attcollation != field->resultcollid)
+        column->attcollation != field->resultcollid ||
+        may_be_renamed(*column, get_row_type(*field), types))
       return true;
   }
   return expression_tree_walker_impl(node, has_outdated_field, context);
 }
 
 // The parser resolves NULL::table_name and its fields without a lock on the table. A scan with a
-// stale field would read the column's values as another type.
+// stale field would read the column's values as another type, or read another column.
 void lock_row_types(Query* statement, const ChangeCalls& calls) {
-  List* locked_type_oids = NIL;
+  LockedRowTypes types;
+  foreach_oid(type_oid, calls.row_type_oids) {
+    if (get_typ_typrelid(type_oid) == InvalidOid) continue;
+    if (TupleDesc descriptor = lookup_type_cache(type_oid, 0)->tupDesc)
+      types.cached_descriptors = lappend(types.cached_descriptors, CreateTupleDescCopy(descriptor));
+  }
   bool is_dropped = false;
   foreach_oid(type_oid, calls.row_type_oids) {
     track_row_type(type_oid, calls.function_oid);
     if (const Oid table_oid = get_typ_typrelid(type_oid)) {
       LockRelationOid(table_oid, AccessShareLock);
-      locked_type_oids = lappend_oid(locked_type_oids, type_oid);
+      types.type_oids = lappend_oid(types.type_oids, type_oid);
     }
     is_dropped |= !SearchSysCacheExists1(TYPEOID, ObjectIdGetDatum(type_oid));
   }
-  if (!is_dropped && !has_outdated_field(as_node(statement), locked_type_oids)) return;
+  if (!is_dropped && !has_outdated_field(as_node(statement), &types)) return;
   invalidate_calls();
   ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
           errmsg("could not serialize access due to concurrent DDL on the row_type of "
