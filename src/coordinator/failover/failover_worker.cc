@@ -330,6 +330,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     const CoordinatorState previous_state = failover_.get_status().state;
     failover_.run_tick(observation, delays);
     log_blocked_promotion(delays);
+    if (needs_replay_ && observation.is_in_recovery && !is_blocked)
+      terminate_conflicting_sessions();
     set_apply_delay_suspension(std::exchange(needs_replay_, false));
     if (const auto& partner = observation.partner) {
       const std::vector<ElectionRecord>& records = partner->state.records;
@@ -571,8 +573,12 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     }
     if (!client) client = start_requests(record.voters, {record.id, candidate, progress});
     auto votes = list_replies<VoteReply>(*client);
-    if (is_standby)
-      needs_replay_ = !correct_repeated_votes(disk_progress_, votes) || disk_progress_;
+    if (!is_standby) return votes;
+    const bool has_all_epochs = correct_repeated_votes(disk_progress_, votes);
+    needs_replay_ = !has_all_epochs || disk_progress_;
+    // The promotion would end pg_wal_replay_pause(), but needs these votes first.
+    if (!has_all_epochs && GetRecoveryPauseState() != RECOVERY_NOT_PAUSED && !is_replay_blocked())
+      SetRecoveryPause(false);
     return votes;
   }
 
