@@ -16,6 +16,7 @@
 #include "mppctl/backup_wal.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
+#include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
 #include "mppctl/standby.h"
@@ -236,6 +237,7 @@ class Backup {
     fs::remove(target / "mpp_secret");
     remove_replication_credentials(target);
     clear_standby_requirement(target);
+    check_copied_coordinator_files(target);
   }
 
   [[nodiscard]] PartWriter make_part_writer(const std::string& node_name,

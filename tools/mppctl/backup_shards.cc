@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "common/serialization.h"
 #include "engine/control/cluster_layout.h"
 #include "mppctl/backup_wal.h"
+#include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 
 namespace mppctl {
@@ -21,18 +21,8 @@ std::string get_layout_path() {
 
 // src/coordinator/cluster/README.md describes the file.
 mpp::ShardMap read_layout_file(const fs::path& path) {
-  constexpr size_t kBlockBytes = 8192;
-  constexpr size_t kPageHeaderBytes = 24;
   const std::string file = read_file(path).value();
-  const auto read_block = [&](size_t number) {
-    return file.substr(number * kBlockBytes + kPageHeaderBytes, kBlockBytes - kPageHeaderBytes);
-  };
-  const auto [format_version, first_block, byte_count] =
-      mpp::ByteReader(read_block(0)).read<std::tuple<uint32_t, uint32_t, uint64_t>>();
-  std::string bytes;
-  for (size_t number = first_block; bytes.size() < byte_count; number += 2)
-    bytes += read_block(number);
-  return mpp::decode_layout(format_version, std::string_view(bytes).substr(0, byte_count)).map;
+  return mpp::decode_layout(read_format_version(file), read_payload(file)).map;
 }
 
 bool has_layout_change_in_wal(const fs::path& backup_directory) {

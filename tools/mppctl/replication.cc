@@ -10,6 +10,7 @@
 
 #include "common/backup_and_standby.h"
 #include "mppctl/certificates.h"
+#include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/tablespace_copy.h"
 
@@ -171,6 +172,7 @@ void create_replica(const Server& replica, const NodeConfig& source, const std::
   }
   for (const TablespaceCopy& tablespace : tablespaces) tablespace.check_location_is_not_shared();
   const fs::path copy = staging.get_path() / "copy";
+  check_copied_coordinator_files(copy);
   write_file(copy / kStandbySignalName, "", 0600, context.account);
   write_file(copy / mpp::kReplicaNameSuffixFileName, name_suffix, 0600, context.account);
   const fs::path target = fs::weakly_canonical(replica.get_data_directory());

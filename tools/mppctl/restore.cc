@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "common/backup_and_standby.h"
+#include "common/redundant_file.h"
 #include "common/restore_marker.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
 #include "mppctl/backup_wal.h"
 #include "mppctl/commands.h"
+#include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/node_readiness.h"
 #include "mppctl/shards.h"
@@ -178,6 +180,8 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
     const fs::path source = get_restore_directory(server);
     const fs::path target = fs::weakly_canonical(server.get_data_directory());
     if (server.get_node().is_coordinator()) {
+      // The backup of release 0.3.0 removes only one copy of this file.
+      mpp::remove_redundant_file(source / mpp::kCoordinatorStateFileName);
       write_file(source / mpp::kRestoredLayoutMarkerName, "", 0600, context.account);
       fs::rename(source, target);
       sync_path(target.parent_path());
@@ -342,6 +346,8 @@ void verify_backup(const Options& options) {
       backup.copy_node(node_names[index], {}, std::nullopt, progress);
     });
   }
+  if (std::ranges::count(node_names, std::string(kBackupCoordinatorName)) > 0)
+    check_copied_coordinator_files(options.backup_directory / kBackupCoordinatorName);
   if (options.node_names.empty() &&
       !try_check_layout_file(backup.get_manifest(), options.backup_directory)) {
     throw_error(

@@ -13,6 +13,7 @@
 #include "common/redundant_file.h"
 #include "common/serialization.h"
 #include "mppctl/connection.h"
+#include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
 #include "mppctl/upgrade.h"
@@ -480,6 +481,8 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
     throw_error("standby \"{}\" could not reach its coordinator within --timeout: {}", name,
                 last_error);
   }
+  // The election would disqualify the only intact copy of a damaged file.
+  if (is_attached(server)) check_coordinator_files(*connection);
   // Once the source has won, neither this server nor a standby on another machine can be promoted.
   // If either has been promoted meanwhile, the source loses, and nothing is overwritten.
   win_election(config, source, *connection, is_forced, context.deadline);
