@@ -35,7 +35,7 @@ old disk while some node still has evidence against it.
 
 So a removed node cannot be left out, however long ago it was removed: the old disk cannot know that it has not returned. A drained node is left
 out unless it can be reached, because a lost node in the middle of the list stays drained for good, and would block every restart. A node that a later resize
-has added is unknown to the disk anyway. In every run, a majority of nodes that had kept running was sufficient.
+has added is unknown to the disk; if the configuration lists it, it is asked, and awaited for `mpp.peer_timeout`. In every run, a majority of nodes that had kept running was sufficient.
 
 ## Cost
 

@@ -3,14 +3,17 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "common/file_limit.h"
+#include "common/restore_marker.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/dispatcher/resolver.h"
 #include "coordinator/cluster/dispatcher/shard_control.h"
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
@@ -100,6 +103,8 @@ ClusterLayout load_verified_layout() {
 void run_dispatcher() {
   checkpoint_after_promotion();
   call_postgres([] { StartTransactionCommand(); });
+  // load_layout() removes the marker.
+  const bool is_restored = std::filesystem::exists(kRestoredLayoutMarkerName);
   ClusterLayout layout = load_verified_layout();
   ClusterHistory history = begin_epoch();
   if (const Epoch& epoch = history.epochs.back(); is_standby_required())
@@ -111,6 +116,7 @@ void run_dispatcher() {
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
   const std::set<NodeIndex> quorum_nodes = read_quorum_nodes(layout);
   const std::set<NodeIndex> witnesses = read_witnesses();
+  repair_auxiliary_files();
   flush_layout(layout, quorum_nodes);
   call_postgres([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
@@ -123,9 +129,9 @@ void run_dispatcher() {
   ++get_shared_state().dispatcher_start_count;
   MeshOptions options = load_mesh_options();
   options.coordinator = {history.timeline, history.epochs.back().id};
-  supervisor = new NodeSupervisor(options, std::move(history), layout.first_vote_number,
-                                  raise_open_file_limit_and_get_max_session_count(),
-                                  [latch = MyLatch] { SetLatch(latch); });
+  supervisor = new NodeSupervisor(
+      options, std::move(history), is_restored, layout.first_vote_number,
+      raise_open_file_limit_and_get_max_session_count(), [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
   Resolver resolver(*supervisor, options.peer_timeout);
   ShardControl shard_control(*supervisor, layout);

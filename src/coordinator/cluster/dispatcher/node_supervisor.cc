@@ -49,6 +49,16 @@ std::set<NodeIndex> list_position_nodes() {
   return nodes;
 }
 
+// Returns the configured nodes that the layout lacks, except the drained ones.
+std::vector<ClusterNode> list_added_nodes() {
+  const std::vector<ClusterNode>& configured_nodes = get_configured_nodes();
+  std::vector<ClusterNode> nodes;
+  for (size_t index = get_node_count(); index < configured_nodes.size(); ++index) {
+    if (!configured_nodes[index].is_drained) nodes.push_back(configured_nodes[index]);
+  }
+  return nodes;
+}
+
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
     return shard.replicas.size() == 1 && shard.get_leader_node() == node_index &&
@@ -58,13 +68,16 @@ bool is_node_redundant(NodeIndex node_index) {
 
 }  // namespace
 
-NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
+NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
                                uint64_t first_vote_number, size_t max_session_count,
                                std::function<void()> wake_main_thread)
     : first_vote_number_(first_vote_number),
       history_(std::move(history)),
+      is_restored_(is_restored),
       wake_main_thread_(std::move(wake_main_thread)),
       upgrade_objection_deadline_(std::chrono::steady_clock::now() + options.peer_timeout),
+      added_node_check_(std::in_place, options,
+                        is_restored ? std::vector<ClusterNode>() : list_added_nodes()),
       mesh_(std::move(options),
             {.on_message = [this](Message message) { handle_message(std::move(message)); },
              .on_connect = [this](NodeIndex index) { start_handshake(index); },
@@ -80,6 +93,8 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                  [this](NodeIndex index, const ErrorInfo& error) {
                    nodes_[index].is_released = false;
                    const bool is_unreachable = error.sqlstate == sqlstate::kConnectionFailure;
+                   if (is_unreachable && !nodes_[index].has_answered)
+                     nodes_[index].has_objected = false;
                    set_node_state(index, is_unreachable ? NodeState::kDown : NodeState::kRefused,
                                   error.message);
                  }}),
@@ -203,13 +218,15 @@ ActivationReplies NodeSupervisor::count_replies(const std::set<NodeIndex>& liste
 }
 
 // A node without replicas may have got some after this disk was copied. A drained one gets none
-// unless the operator says so, and is awaited only while it can be reached.
+// unless the operator says so, and is awaited only while it can be reached. Beside a restored
+// backup, it still has the original's disk.
 std::set<NodeIndex> NodeSupervisor::list_awaited_nodes() const {
   std::set<NodeIndex> awaited_nodes = list_position_nodes();
   const std::vector<ClusterNode>& cluster_nodes = get_cluster_nodes();
   for (NodeIndex index = 0; index < cluster_nodes.size(); ++index) {
-    if (!cluster_nodes[index].is_drained || nodes_[index].has_objected ||
-        get_node_status(index).get_state() == NodeState::kConnecting)
+    const bool is_reachable =
+        nodes_[index].has_objected || get_node_status(index).get_state() == NodeState::kConnecting;
+    if (!cluster_nodes[index].is_drained || (is_reachable && !is_restored_))
       awaited_nodes.insert(index);
   }
   std::erase_if(awaited_nodes, [&](NodeIndex index) {
@@ -221,6 +238,11 @@ std::set<NodeIndex> NodeSupervisor::list_awaited_nodes() const {
 // A restarted node may have an old disk from the time of the coordinator's, which cannot tell. So
 // a quorum is conclusive only without such nodes. Otherwise each node must have had its say.
 void NodeSupervisor::check_confirmation() {
+  if (const auto objection =
+          added_node_check_ ? added_node_check_->poll_objection(history_) : std::nullopt) {
+    reject_history(*objection);
+    return release_connected_nodes();
+  }
   bool has_quorum = true;
   bool has_conclusive_quorum = true;
   const bool is_half_enough =
@@ -236,7 +258,11 @@ void NodeSupervisor::check_confirmation() {
         (is_half_enough && has_upgrade_activation_quorum(replies.accepted_count, nodes.size()));
   }
   const std::set<NodeIndex> awaited_nodes = list_awaited_nodes();
-  if (has_conclusive_quorum || (has_quorum && awaited_nodes.empty())) return confirm_history();
+  if (has_conclusive_quorum) return confirm_history();
+  if (has_quorum && awaited_nodes.empty()) {
+    if (!added_node_check_ || added_node_check_->is_complete()) confirm_history();
+    return;
+  }
   set_awaited_nodes(awaited_nodes);
   const std::string reason = fmt::format(
       "{} {} data nodes, which could show that its disk is old; if they are lost, run \"mppctl "
@@ -251,6 +277,7 @@ void NodeSupervisor::check_confirmation() {
 
 void NodeSupervisor::run_deferred_activations() {
   if (get_history_state() == HistoryState::kUnconfirmed) check_confirmation();
+  if (get_history_state() != HistoryState::kUnconfirmed) added_node_check_.reset();
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (const auto is_disk_outdated = std::exchange(nodes_[index].deferred_activation, {}))
       activate_node(index, *is_disk_outdated);
@@ -263,6 +290,12 @@ void NodeSupervisor::release_node(NodeIndex node_index, const std::string& reaso
   set_node_state(node_index, NodeState::kRefused, reason);
   mesh_.delay_reconnection(node_index, kReleasedReconnectDelay);
   mesh_.disconnect(node_index, reason);
+}
+
+void NodeSupervisor::release_connected_nodes() {
+  for (NodeIndex index = 0; index < get_node_count(); ++index) {
+    if (mesh_.is_connected(index)) release_node(index, std::string(get_history_rejection()));
+  }
 }
 
 void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
@@ -292,13 +325,8 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
     revoke_history_confirmation();
   }
   if (node.has_objected && is_listed) reject_history(mismatch->reason);
-  if (get_history_state() == HistoryState::kOutdated) {
-    for (NodeIndex index = 0; index < get_node_count(); ++index) {
-      if (mesh_.is_connected(index)) release_node(index, std::string(get_history_rejection()));
-    }
-    return;
-  }
   run_deferred_activations();
+  if (get_history_state() == HistoryState::kOutdated) return release_connected_nodes();
   if (!mismatch) {
     activate_node(node_index, false);
     if (node.deferred_activation) run_deferred_activations();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/mutex.h"
+#include "coordinator/cluster/dispatcher/added_node_check.h"
 #include "coordinator/cluster/dispatcher/node_prober.h"
 #include "coordinator/cluster/dispatcher/session_router.h"
 #include "coordinator/cluster/shared/cluster_file.h"
@@ -23,8 +24,10 @@ struct NodeMessage {
 class NodeSupervisor {
  public:
   // `wake_main_thread` is called when a message has arrived or a node has come up.
-  NodeSupervisor(MeshOptions options, ClusterHistory history, uint64_t first_vote_number,
-                 size_t max_session_count, std::function<void()> wake_main_thread);
+  // `is_restored` is true at the first start of a restored backup.
+  NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
+                 uint64_t first_vote_number, size_t max_session_count,
+                 std::function<void()> wake_main_thread);
   // Joins the threads and marks all nodes as down.
   ~NodeSupervisor();
 
@@ -95,6 +98,7 @@ class NodeSupervisor {
   void run_deferred_activations();
   void check_node_state(NodeIndex node_index, const GetNodeStateReply& state);
   void release_node(NodeIndex node_index, const std::string& reason);
+  void release_connected_nodes();
   void send_handshake_request(NodeIndex node_index, ControlBody request);
   void continue_handshake(NodeIndex node_index, const ControlBody& reply);
   void handle_message(Message message);
@@ -102,12 +106,15 @@ class NodeSupervisor {
 
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
+  const bool is_restored_;
   const std::function<void()> wake_main_thread_;
   // The nodes that are up have answered by then.
   const std::chrono::steady_clock::time_point upgrade_objection_deadline_;
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
   std::vector<Node> nodes_{kMaxNodeCount};
+  // Empty once the history is confirmed or rejected.
+  std::optional<AddedNodeCheck> added_node_check_;
   Mutex mutex_;
   std::vector<NodeMessage> messages_ ABSL_GUARDED_BY(mutex_);
   TcpMesh mesh_;

@@ -217,6 +217,29 @@ void verify_snapshot_file() {
   read_payload(kSnapshotFileNumber, deserialize<Header>(bytes).second);
 }
 
+void repair_auxiliary_files() {
+  const BlockNumber block_count = count_blocks(kBlockPositionFileNumber);
+  call_postgres([&] {
+    Relation relation = open_file(kBlockPositionFileNumber);
+    for (BlockNumber block_number = 0; block_number < block_count; ++block_number) {
+      const Buffer buffer = lock_block(relation, block_number, RBM_ZERO_ON_ERROR);
+      if (PageIsNew(BufferGetPage(buffer))) {
+        GenericXLogState* state = GenericXLogStart(relation);
+        register_block(state, buffer, true);
+        GenericXLogFinish(state);
+      }
+      UnlockReleaseBuffer(buffer);
+    }
+    FreeFakeRelcacheEntry(relation);
+  });
+  // Only the existence of the marker file matters.
+  if (has_block(kSnapshotMarkerFileNumber, 0)) {
+    access_block(
+        kSnapshotMarkerFileNumber, 0, BlockAccess::kOverwrite,
+        [](Page page) { return PageIsEmpty(page); }, [] {});
+  }
+}
+
 void check_file_has_no_payload(RelFileNumber file_number) {
   if (count_blocks(file_number) > 1) throw_damaged_block(file_number, 0, "empty");
 }

@@ -76,6 +76,9 @@ PayloadLocation write_payload(RelFileNumber file_number, PayloadLocation current
 // Reads the blocks of the snapshot list, if there is one. Unlike the list's own functions, it works
 // on a standby.
 void verify_snapshot_file();
+// Rewrites the damaged blocks of the position file and of the marker file, which no other function
+// may access again. pg_basebackup would fail at their checksums. Needs a transaction.
+void repair_auxiliary_files();
 // Call if the header is empty. A header is flushed before the first payload is written, so a file
 // with further blocks has lost block 0, and the function throws kDataCorrupted.
 void check_file_has_no_payload(RelFileNumber file_number);

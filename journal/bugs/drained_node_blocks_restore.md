@@ -1,0 +1,13 @@
+# A running drained node kept a restored cluster from serving
+
+Found by the independent test of the coordinator's state.
+
+**Symptom.** `restore` failed and called the node missing, also after the node was stopped. Release 0.3.0 did not have this.
+
+**Cause.** The node had followed an epoch that the backup lacks, and a start awaited even a drained node once it had objected.
+
+**Fix.** The first start of a restored backup awaits no drained node outside the map. Later starts await it only while it can be reached.
+
+**Test.** `tests/operations/test_restore_beside_drained_node.py`.
+
+**Cost.** None.
