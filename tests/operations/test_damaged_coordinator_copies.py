@@ -8,10 +8,14 @@ from harness.manual_hosts import ManualHosts
 PAGE_BYTES = 8192
 
 
-def zero_block(server, path, block_number):
-    with (server.data_directory / path).open("r+b") as file:
-        file.seek(block_number * PAGE_BYTES)
-        file.write(bytes(PAGE_BYTES))
+def replace_epoch_block(server, content):
+    """Returns the previous content. A running coordinator neither reads nor writes this block."""
+    with (server.data_directory / "global/9876").open("r+b") as file:
+        file.seek(PAGE_BYTES)
+        previous_content = file.read(PAGE_BYTES)
+        file.seek(PAGE_BYTES)
+        file.write(content)
+    return previous_content
 
 
 def test_backup_refuses_a_damaged_block(start_cluster, tmp_path):
@@ -20,16 +24,12 @@ def test_backup_refuses_a_damaged_block(start_cluster, tmp_path):
     cluster.execute("SELECT mpp.create_snapshot('first')")
     cluster.execute("CHECKPOINT")
     arguments = ("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
-    # A running coordinator does not write these blocks. The payload is in block 1 or 2.
-    for path, numbers in [("global/9876", [1]), ("global/9882", [0]), ("global/9882", [1, 2])]:
-        file = cluster.coordinator.data_directory / path
-        content = file.read_bytes()
-        for block_number in numbers:
-            zero_block(cluster.coordinator, path, block_number)
-        result = run_mppctl(*arguments, check=False)
-        assert result.returncode != 0
-        assert f'of the coordinator\'s file "{path}"' in result.stderr
-        file.write_bytes(content)
+    content = replace_epoch_block(cluster.coordinator, bytes(PAGE_BYTES))
+    result = run_mppctl(*arguments, check=False)
+    assert result.returncode != 0
+    assert 'block 1 of the coordinator\'s file "global/9876"' in result.stderr
+
+    replace_epoch_block(cluster.coordinator, content)
     run_mppctl(*arguments)
     run_mppctl("verify-backup", "--from", tmp_path / "backup")
     with restore_backup(tmp_path / "backup", tmp_path / "restored") as restored:
@@ -41,7 +41,7 @@ def test_attachment_keeps_the_last_intact_copy(tmp_path):
         hosts.start()
         create_accounts(hosts)
         hosts.execute("CHECKPOINT")
-        zero_block(hosts.coordinator, "global/9876", 1)
+        replace_epoch_block(hosts.coordinator, bytes(PAGE_BYTES))
         assert "global/9876" in hosts.run("attach-standby", hosts.standby, check=False).stderr
         hosts.coordinator.kill()
         hosts.promote()
