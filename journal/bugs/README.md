@@ -19,7 +19,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
 - [An automatic snapshot outlived the extension](automatic_snapshot_outlives_extension.md)
-- [A backlog sustained an overload](backlog_sustains_overload.md)
+- [A backlog sustained an overload (open)](backlog_sustains_overload.md)
 - [A backup failed although every shard had an intact replica](backup_avoids_whole_nodes.md)
 - [A backup failed although other replicas could supply it](backup_fails_for_unreachable_replica.md)
 - [A backup filled a data node's disk](backup_fills_node_disk.md)
@@ -41,6 +41,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A cascade after a rewrite deleted a later row](cascade_after_own_rewrite.md)
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
 - [A change scan read a column as its former type](change_scan_keeps_old_column_type.md)
+- [A change scan that waited for a rename read the former column](change_scan_reads_renamed_column.md)
 - [Change scans missed DDL that followed their snapshot, analysis or planning](change_scans_beside_ddl.md)
 - [A CHECK raises the error of a stable expression that no row reaches](check_evaluates_stable_expression_without_rows.md)
 - [A dropped function, a dropped collation or a failing CHECK prevented a restore](clone_fails_on_dropped_function.md)
@@ -48,6 +49,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The clone of a dropped parent or incremental view lacked rows](clone_of_retired_storage_skips_checks.md)
 - [A clone silently lacked constraints](clone_omits_constraints.md)
 - [A clone printed, parsed and evaluated its source's expressions](clone_runs_owners_function_as_caller.md)
+- [A clone had a validated NOT NULL that its rows violated](clone_violates_virtual_not_null.md)
 - [A database without connections failed the start of a promoted standby](closed_database_blocks_restore.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
 - [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)
@@ -89,6 +91,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Without a spare node, a cut link stopped writes until its repair](cut_link_without_spare_node.md)
 - [A damaged or old file of the coordinator was trusted](damaged_coordinator_file_is_trusted.md)
 - [A damaged file of a copy fails the queries of its table](damaged_copy_file_blocks_table.md)
+- [One damaged file discarded a whole replica from before a split](damaged_file_discards_unsplit_replica.md)
 - [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
 - [A damaged small segment made its whole node unusable](damaged_small_segment.md)
@@ -107,6 +110,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [SELECT DISTINCT with ORDER BY fails for citext and ltree](distinct_order_of_citext.md)
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
 - [A domain constraint uses the old value of a setting](domain_check_uses_old_setting.md)
+- [A built-in conversion restored a revoked access in a past read](domain_input_reads_past_permissions.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [Snapshots of a reloaded table blocked backups without a reason](dropped_damaged_table_blocks_backups.md)
 - [DROP DATABASE leaks an orphaned temporary table (open)](dropped_database_leaks_temporary_table.md)
@@ -213,6 +217,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
 - [A node that had lost its records removed the last intact copy of a file](lost_records_remove_intact_files.md)
 - [A lost disk beside a stopped node left a shard unusable](lost_shard.md)
+- [A query of mpp.lost_shards crashed the coordinator after a resize](lost_shards_view_crashes_after_resize.md)
 - [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
 - [A cluster started with a limit of open files that allowed no session](low_file_limit_fails_every_query.md)
 - [A matched min or max ignored its collation](matched_extreme_ignores_collation.md)
@@ -235,6 +240,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An old disk could lack a commit from an outage of most data nodes](old_disk_after_node_outage.md)
 - [An old coordinator disk asked only nodes that had left the map](old_disk_after_sequential_node_losses.md)
 - [A data node with an empty disk confirmed an old coordinator disk](old_disk_confirmed_by_empty_node.md)
+- [An old disk made recover-shard fence the shards of a node that was only down](old_disk_fences_foreign_shards.md)
 - [An old disk from a time without the standby kept serving](old_disk_from_before_attachment.md)
 - [An old coordinator disk won a detachment](old_disk_started_twice.md)
 - [An old disk can win a tied election](old_disk_wins_tied_election.md)
@@ -249,6 +255,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An open cursor let a session pass admission](open_cursor_bypasses_admission.md)
 - [Many cursors of one snapshot stopped all cleanup](open_cursors_stop_cleanup.md)
 - [Open transactions retained bases and filled the list of snapshots](open_transaction_retains_every_base.md)
+- [A change scan in an open transaction can read a renamed column (open)](open_transaction_scans_renamed_column.md)
 - [A subquery in the select list lost the order of a window or of UNION ALL](order_below_scalar_subquery.md)
 - [A fault before the commit callback advanced the replication origin](origin_advances_before_commit_callback.md)
 - [Another role's query of an incremental view reads the tables](other_role_reads_view_tables.md)
@@ -258,6 +265,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A parallel restore omitted unique indexes](parallel_restore_drops_unique_index.md)
 - [A parallel worker refused to read after a write](parallel_worker_after_write.md)
 - [A query with a parameter locked all partitions](parameter_locks_other_partitions.md)
+- [History ignored a parent's rename while a partition was detached](parent_rename_hides_changes.md)
 - [A deeply nested Parquet schema overflowed the stack](parquet_deep_schema_crashes.md)
 - [Deferred Parquet rows filled the session's memory](parquet_deferred_rows_fill_coordinator.md)
 - [A Parquet dictionary expanded without a limit](parquet_dictionary_exceeds_memory_limit.md)
@@ -279,6 +287,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A series was expanded although only its first rows were read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
 - [A past GROUP BY relied on a newer primary key](past_group_by_uses_newer_key.md)
+- [A past read had NULL in a column whose domain had lost its default](past_read_after_dropped_domain_default.md)
 - [A PL/pgSQL assignment could write under mpp.read_as_of](past_read_allows_assignment_writes.md)
 - [A past read had NULL in a later column of a domain](past_read_ignores_domain_default.md)
 - [A past read omitted a partition that was attached during its planning](past_read_omits_reattached_partition.md)
@@ -296,6 +305,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
 - [ADD PRIMARY KEY reports a NULL before a duplicate (open)](primary_key_error_order.md)
 - [A program that waits for all its children never ended](program_watchdog.md)
+- [A promoted standby could not start with a changed configuration](promoted_standby_rejects_settings.md)
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
 - [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
 - [A promotion brought back a data node's old address](promotion_reverts_node_address.md)
@@ -326,6 +336,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Two calls of a locking SQL function failed](repeated_locking_function.md)
 - [A repeated read returned rows outside its ORDER BY](repeated_read_breaks_order.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
+- [A recovery across a split can divide a round-robin table differently (open)](repeated_split_divides_differently.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
 - [A removed node that ran again displaced its successor](replaced_node_returns.md)
 - [INSERT ... SELECT stored rows twice](replanned_insert_duplicates_rows.md)
