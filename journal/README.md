@@ -121,3 +121,4 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The duration of `make test`](test-duration.md)
 - [The figures of release 0.1.0](release-0.1-figures.md)
 - [The figures of releases 0.2.0 and 0.2.1](release-0.2-figures.md)
+- [The cost of the correctness fixes in 0.3.1](cost-of-0.3.1.md)
