@@ -21,6 +21,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An automatic snapshot outlived the extension](automatic_snapshot_outlives_extension.md)
 - [A backlog sustained an overload (open)](backlog_sustains_overload.md)
 - [A backup failed although every shard had an intact replica](backup_avoids_whole_nodes.md)
+- [A backup or a new standby copied a zeroed block of a running coordinator](backup_copies_damaged_state_file.md)
 - [A backup failed although other replicas could supply it](backup_fails_for_unreachable_replica.md)
 - [A backup filled a data node's disk](backup_fills_node_disk.md)
 - [A resumed backup on the nodes shared its files with a killed one](backup_on_nodes_beside_orphan.md)
@@ -111,6 +112,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
 - [A domain constraint uses the old value of a setting](domain_check_uses_old_setting.md)
 - [A built-in conversion restored a revoked access in a past read](domain_input_reads_past_permissions.md)
+- [A running drained node kept a restored cluster from serving](drained_node_blocks_restore.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [Snapshots of a reloaded table blocked backups without a reason](dropped_damaged_table_blocks_backups.md)
 - [DROP DATABASE leaks an orphaned temporary table (open)](dropped_database_leaks_temporary_table.md)
@@ -236,6 +238,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Joins and lists by a non-native equality compared all pairs](nondeterministic_collation_join.md)
 - [NOT NULL was assumed for rows that it does not cover](not_null_outside_snapshot.md)
 - [A volatile function was not called for rows that OFFSET skips](offset_evaluates_skipped_rows.md)
+- [A backup by the `mppctl` of 0.3.0 of an upgraded coordinator could not be restored](old_backup_keeps_succession_copy.md)
 - [A coordinator's disk that lacked only a shard map was accepted](old_coordinator_disk_lacks_layout.md)
 - [An old disk could lack a commit from an outage of most data nodes](old_disk_after_node_outage.md)
 - [An old coordinator disk asked only nodes that had left the map](old_disk_after_sequential_node_losses.md)
@@ -302,6 +305,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A domain variable was not checked for its initial NULL](plpgsql_domain_variable_null.md)
 - [A function's handler caught the cast of its own result](plpgsql_return_cast_in_handler.md)
 - [Unreached PL/pgSQL statements ran calls and took locks](plpgsql_unreached_statement.md)
+- [A damaged block of `global/9883` or `global/9884` failed every backup](position_file_is_not_rewritten.md)
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
 - [ADD PRIMARY KEY reports a NULL before a duplicate (open)](primary_key_error_order.md)
 - [A program that waits for all its children never ended](program_watchdog.md)
@@ -370,6 +374,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A returning node could not supply a file beside a lost one](returning_node_beside_lost_file.md)
 - [DROP DATABASE emptied the tables of another database](reused_storage_id.md)
 - [An older snapshot sees a table that has become a heap table as empty](rewrite_to_heap_hides_rows.md)
+- [A joint rollback to disks from before a growth lost commits that the added nodes knew](rollback_before_growth_loses_commits.md)
 - [A rollback of every disk that knows a commit is not detected (open)](rollback_of_every_informed_disk.md)
 - [A difference that is PostgreSQL's own behavior](rollup_and_merge_leads.md)
 - [An expression over a constant grouping key is NULL in the total row](rollup_key_without_column.md)
@@ -470,6 +475,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A window without keys interleaved its runs](unordered_window_many_runs.md)
 - [An unreached function failed if none of its columns was read](unreached_source_without_columns.md)
 - [A function ran although the query did not reach it](unreached_volatile_function.md)
+- [A query on the standby blocked its promotion after a restart of the dispatcher](unreplayed_epoch_blocks_promotion.md)
 - [A returning node's damaged files displaced an intact replica](unverified_files_displace_replica.md)
 - [A damaged replica overwrote an intact one](unverified_replica_overwrites_intact_one.md)
 - [A leader that could not create segment files was never replaced](unwritable_leader_is_never_replaced.md)
