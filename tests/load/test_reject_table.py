@@ -105,3 +105,14 @@ def test_where_clause_is_evaluated_once(connection):
         copy.write("1,\n2,a\n3,\n" * 20)
     assert {row[4] for row in get_rejects(connection)} <= {"1,", "3,"}
     assert connection.execute("SELECT DISTINCT id, number % 2 FROM t").fetchall() == [(2, 0)]
+
+
+@pytest.mark.parametrize("reject_option", ["", ", REJECT_TABLE rejects"])
+def test_default_marker_of_an_excluded_line_is_discarded(connection, reject_option):
+    connection.execute("ALTER TABLE t ADD amount integer DEFAULT 0")
+    options = f"FORMAT csv, DEFAULT 'D', ON_ERROR ignore{reject_option}"
+    statement = f"COPY t FROM STDIN ({options}) WHERE name IS NOT NULL"
+    with connection.cursor().copy(statement) as copy:
+        copy.write("1,,D\n2,b,500\n3,c,700\n")
+    rows = connection.execute("SELECT * FROM t ORDER BY id").fetchall()
+    assert rows == [(2, "b", 500), (3, "c", 700)]

@@ -67,7 +67,9 @@ bool RowReader::read_row(CopyFromState state, ExprContext* context, Datum* value
   while (reader.read_line(context, values, nulls)) {
     state->cur_attname = state->cur_attval = nullptr;
     if (!std::exchange(reader.is_row_excluded_, false)) return true;
+    // NextCopyFrom() does both only between the calls of this function.
     ResetExprContext(context);
+    std::fill_n(state->defaults, RelationGetDescr(state->rel)->natts, false);
   }
   return false;
 }
