@@ -1,7 +1,10 @@
 #include "postgres/relation_locks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <chrono>
+#include <csignal>
 
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
@@ -10,19 +13,21 @@ extern "C" {
 #include "catalog/pg_inherits.h"
 #include "storage/lmgr.h"
 #include "storage/proc.h"
+#include "tcop/tcopprot.h"
 #include "utils/array.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
 #include "utils/resowner.h"
+#include "utils/timeout.h"
 #include "utils/wait_event.h"
 }
 
 namespace mpp {
 namespace {
 
-constexpr std::string_view kLockNotAvailable = "55P03";
+constexpr std::string_view kQueryCanceled = "57014";
 // Much shorter than deadlock_timeout, after which another waiter searches for a cycle.
-constexpr char kWaitInterval[] = "100ms";
+constexpr int kWaitIntervalMilliseconds = 100;
 // A process that blocks another one stays out of the lock's queue, and polls for 2 s.
 constexpr int kMaxPollCount = 100;
 constexpr int kPollIntervalMicroseconds = 20'000;
@@ -48,16 +53,45 @@ bool acquire_locks(std::span<const RelationLock> locks,
   }
 }
 
-// Waits for kWaitInterval at most. Only a process in a lock's queue is visible to its holder.
+// The reasons for a cancel of wait_for_lock(). PostgreSQL has one flag for all reasons, so the
+// error of an expired lock_timeout would replace that of a statement_timeout or a client's cancel.
+volatile std::sig_atomic_t has_interval_expired = 0;
+volatile std::sig_atomic_t has_cancel_signal = 0;
+
+void handle_interval_timeout() {
+  has_interval_expired = 1;
+  StatementCancelHandler(SIGINT);
+}
+
+void handle_cancel_signal(int signal_number) {
+  has_cancel_signal = 1;
+  StatementCancelHandler(signal_number);
+}
+
+// Waits for kWaitIntervalMilliseconds at most. Only a process in a lock's queue is visible to its
+// holder.
 bool wait_for_lock(RelationLock lock) {
+  static const TimeoutId timeout_id =
+      call_postgres([] { return RegisterTimeout(USER_TIMEOUT, handle_interval_timeout); });
+  has_interval_expired = 0;
+  has_cancel_signal = 0;
+  pqsignal(SIGINT, handle_cancel_signal);
+  const absl::Cleanup restore_handlers = [] {
+    disable_timeout(timeout_id, false);
+    pqsignal(SIGINT, StatementCancelHandler);
+  };
   ResourceOwner caller_owner = CurrentResourceOwner;
   try {
     run_in_subtransaction([&] {
       call_postgres([&] {
         const int settings_level = NewGUCNestLevel();
-        set_config_option("lock_timeout", kWaitInterval, PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE,
-                          true, 0, false);
+        set_config_option("lock_timeout", "0", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0,
+                          false);
+        // Reports a cancel that preceded handle_cancel_signal().
+        CHECK_FOR_INTERRUPTS();
+        enable_timeout_after(timeout_id, kWaitIntervalMilliseconds);
         LockRelationOid(lock.relation_oid, lock.mode);
+        disable_timeout(timeout_id, false);
         AtEOXact_GUC(true, settings_level);
         // The timeout may have expired just after the lock was granted.
         CHECK_FOR_INTERRUPTS();
@@ -69,7 +103,9 @@ bool wait_for_lock(RelationLock lock) {
     });
     return true;
   } catch (const Error& error) {
-    if (error.get_info().sqlstate != kLockNotAvailable) throw;
+    if (error.get_info().sqlstate != kQueryCanceled || has_interval_expired == 0 ||
+        has_cancel_signal != 0)
+      throw;
     return false;
   }
 }
