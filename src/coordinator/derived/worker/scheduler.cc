@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/view_rows.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
@@ -73,7 +74,10 @@ class TableSchedule {
     // This precedes the snapshot, which therefore sees the result of each task that has ended.
     const DerivedActivity activity = get_derived_activity(object_oid_);
     const bool is_current = commit_count == activity.absorbed_commit_count;
-    if (is_current && activity.unfolded_row_count == checked_unfolded_row_count_) return;
+    // An accepted data loss changes the sources without a commit.
+    if (is_current && activity.unfolded_row_count == checked_unfolded_row_count_ &&
+        get_shard_map()->fence_gxid == checked_fence_gxid_)
+      return;
     if (Clock::now() >= retention_check_time_ + get_advance_interval()) {
       retention_check_time_ = Clock::now();
       run_maintenance_task("limit", object_oid_, [&] { enforce_retention_limit(); });
@@ -87,6 +91,7 @@ class TableSchedule {
     checked_unfolded_row_count_.reset();
     const std::optional<DerivedTable> table = find_derived_table(object_oid_, GetActiveSnapshot());
     if (!table || !try_lock_sources(*table)) return;
+    checked_fence_gxid_ = get_shard_map()->fence_gxid;
     const bool is_idle = activity.tasks.builder_pid == 0;
     const bool may_start = is_idle && get_maintenance_settings().is_enabled;
     if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
@@ -152,6 +157,7 @@ class TableSchedule {
   Clock::time_point cleanup_time_;
   // The value for which the last pass has found that no fold is due.
   std::optional<uint64_t> checked_unfolded_row_count_;
+  Gxid checked_fence_gxid_ = kInvalidGxid;
   Clock::time_point retention_check_time_;
 };
 
