@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.derived_storage import get_storage_name
 from harness.explain import count_row_groups
 
 ROWS = "SELECT i, i % 100 - 50, i * 7919 % 1000, 'v' || i FROM generate_series(1, 20000) AS i"
@@ -193,8 +194,8 @@ def test_copy_of_a_widened_column(items, connection, column):
         items.assert_same_result("SELECT id, day, small FROM items WHERE day IN (5, 5000000005)")
     stored_types = connection.execute(
         "SELECT atttypid::regtype::text FROM pg_attribute WHERE attname = %s"
-        " AND attrelid IN (SELECT objid FROM pg_depend WHERE refobjid = 'by_day'::regclass)",
-        [column],
+        " AND attrelid = %s::regclass",
+        [column, get_storage_name(connection, "by_day")],
     ).fetchall()
     assert stored_types == [("bigint",)]
 
