@@ -133,6 +133,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Users' event triggers made mppctl fail](event_triggers_break_mppctl.md)
 - [No view matched in EXCEPT or a materialized CTE](except_prevents_matching.md)
 - [A segment file with another's content was read](exchanged_segment_file.md)
+- [COPY with REJECT_TABLE stores a default instead of a value](excluded_line_leaks_default_marker.md)
 - [Errors of class 54 and 42501 were never speculative](excluded_row_limit_error.md)
 - [EXPLAIN ANALYZE cannot create an incremental view](explain_analyze_of_new_view.md)
 - [EXPLAIN ANALYZE counted the rows behind a security barrier](explain_counts_hidden_rows.md)
@@ -170,6 +171,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [History ignored columns that were replaced in a detached partition](history_of_reattached_partition.md)
 - [The query history showed a superuser's message to another role](history_shows_superuser_text.md)
 - [The stop of a whole host fails a long cursor, and writes beside a cut link (open)](host_stop_fails_long_cursor.md)
+- [An idle cluster does not rebuild its views after an accepted data loss](idle_view_stays_invalid_after_loss.md)
 - [A cursor kept the old setting of an immutable function](immutable_function_uses_outdated_setting.md)
 - [Counters revealed the rows behind an incremental view](incremental_view_prints_counters.md)
 - [An index check passed existing rows to the caller's function](index_function_reads_hidden_rows.md)
@@ -286,6 +288,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A partition ignored the policy of its parent](partition_statistics_visible.md)
 - [A statement that waited for an exchange of tables read neither](partition_swap_loses_rows.md)
 - [Loads skipped a trigger that only the partition enabled](partition_trigger_enabled_separately.md)
+- [Partition DDL that waits for a derived table loses a timeout or a cancel](partition_wait_loses_timeout.md)
 - [A load into many partitions exceeds the write buffer](partitioned_load_memory.md)
 - [A series was expanded although only its first rows were read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
@@ -513,6 +516,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Volatile functions ran ahead of their rows](volatile_function_in_join.md)
 - [An UPDATE with a join and a volatile condition took quadratic time](volatile_join_compares_all_pairs.md)
 - [A volatile UPDATE deadlocked with a plain one](volatile_update_deadlocks.md)
+- [A partition's removal that waits for a reader deadlocks because of a view (open)](waiting_partition_removal_deadlocks.md)
 - [Some statements fail with 40001 after they wait for a rewrite (open)](waiting_utility_query_fails.md)
 - [Lost status links used up the WAL senders](wal_senders_exhausted.md)
 - [A healthy coordinator stopped as an old copy](wal_switch_stops_coordinator.md)
