@@ -3,6 +3,7 @@
 Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones, and the open parts of
 others, are the [known issues](../../README.md#known-issues).
 
+- [A node that was added after a backup stops the restored cluster at its next restart (open)](added_node_rejects_restored_cluster.md)
 - [A query in the message of a cursor skipped admission](admission_cursor.md)
 - [An advance lost a new minimum or maximum](advance_drops_extreme.md)
 - [The view advisor runs the code of a statement's author](advice_runs_authors_code.md)
@@ -252,6 +253,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A standby that had followed an old disk stopped the current one](old_disk_with_old_standby.md)
 - [An old coordinator disk served from a stale replica](old_disk_with_stale_replica.md)
 - [An old domain constraint made every snapshot unreadable](old_domain_blocks_snapshot.md)
+- [A standby with a disk from before a growth returns stale heap rows](old_standby_ignores_added_nodes.md)
 - [An old standby won the election with the WAL of an old coordinator](old_standby_is_elected_through_old_coordinator.md)
 - [A standby with an old disk never caught up](old_standby_never_catches_up.md)
 - [An old standby disk that accepted no sessions won the votes](old_standby_without_sessions_is_elected.md)

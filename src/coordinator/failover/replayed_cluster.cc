@@ -1,10 +1,13 @@
 #include "coordinator/failover/replayed_cluster.h"
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 #include "transaction/quorum.h"
 
 extern "C" {
@@ -27,12 +30,16 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
   if (!AmWalReceiverProcess()) call_postgres(StartTransactionCommand);
   if (const std::optional<ClusterLayout> layout = read_replayed_layout()) {
     cluster.emplace();
-    for (const ClusterNode& node : layout->nodes) cluster->nodes_.push_back({node.host, node.port});
+    // A resize may have added the further configured nodes after this disk was copied.
+    std::vector<ClusterNode> nodes = layout->nodes;
+    std::ranges::copy(get_configured_nodes() | std::views::drop(nodes.size()),
+                      std::back_inserter(nodes));
+    for (const ClusterNode& node : nodes) cluster->nodes_.push_back({node.host, node.port});
     cluster->node_sets_ = {read_quorum_nodes(*layout), list_nodes_with_replicas(layout->map)};
     cluster->awaited_nodes_ = cluster->node_sets_[0];
     cluster->awaited_nodes_.insert(cluster->node_sets_[1].begin(), cluster->node_sets_[1].end());
-    for (NodeIndex index = 0; index < layout->nodes.size(); ++index) {
-      if (!layout->nodes[index].is_drained) cluster->awaited_nodes_.insert(index);
+    for (NodeIndex index = 0; index < nodes.size(); ++index) {
+      if (!nodes[index].is_drained) cluster->awaited_nodes_.insert(index);
     }
     cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();

@@ -38,7 +38,9 @@ std::optional<std::string> AddedNodeCheck::poll_objection(const ClusterHistory& 
         (request.epoch_id == reply.epoch_id && reply.is_requester_outdated)) {
       objection = fmt::format(
           "the coordinator's disk is an old copy: it lacks data node \"{}\", and a commit or epoch "
-          "that this node has seen",
+          "that this node has seen; if a backup from before that node was restored on purpose, "
+          "stop "
+          "the node, and restart the coordinator",
           request.node.name);
       return false;
     }
