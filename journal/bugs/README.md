@@ -114,6 +114,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A domain constraint uses the old value of a setting](domain_check_uses_old_setting.md)
 - [A built-in conversion restored a revoked access in a past read](domain_input_reads_past_permissions.md)
 - [A running drained node kept a restored cluster from serving](drained_node_blocks_restore.md)
+- [Beside a leftover drained node, an election stops the only current coordinator](drained_node_stops_promoted_standby.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [Snapshots of a reloaded table blocked backups without a reason](dropped_damaged_table_blocks_backups.md)
 - [DROP DATABASE leaks an orphaned temporary table (open)](dropped_database_leaks_temporary_table.md)

@@ -308,6 +308,17 @@ void drop_replication_slot(Connection& connection, Clock::time_point deadline) {
   if (!wait_until(try_drop, deadline)) connection.execute_statement(statements.c_str());
 }
 
+// The objection of a node outside the shard map does not reject the disk. The server publishes its
+// status periodically.
+bool wait_for_disk_rejection(Connection& connection) {
+  constexpr std::chrono::seconds kStatusTimeout{2};
+  const auto is_rejected = [&] {
+    const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+    return status && status->history_state == mpp::HistoryState::kOutdated;
+  };
+  return wait_until(is_rejected, Clock::now() + kStatusTimeout);
+}
+
 // Returns the nodes that are not up. Stops the server if a node proves that it lacks commits.
 std::string wait_for_nodes_after_election(Connection& connection, const Server& server,
                                           Clock::time_point deadline) {
@@ -317,7 +328,8 @@ std::string wait_for_nodes_after_election(Connection& connection, const Server& 
     bool is_connecting = false;
     for (const auto& row : connection.execute_statement(
              "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
-      if (row[1] == "refused" && row[2].starts_with("the coordinator's disk is an old copy")) {
+      if (row[1] == "refused" && row[2].starts_with("the coordinator's disk is an old copy") &&
+          wait_for_disk_rejection(connection)) {
         write_file(server.get_data_directory() / mpp::kSupersededFileName, "");
         server.stop(true, deadline);
         throw_error(
