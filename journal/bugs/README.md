@@ -52,6 +52,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A clone silently lacked constraints](clone_omits_constraints.md)
 - [A clone printed, parsed and evaluated its source's expressions](clone_runs_owners_function_as_caller.md)
 - [A clone had a validated NOT NULL that its rows violated](clone_violates_virtual_not_null.md)
+- [A database without connections fails recover-shard with an unclear error](closed_database_blocks_recovery.md)
 - [A database without connections failed the start of a promoted standby](closed_database_blocks_restore.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
 - [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)

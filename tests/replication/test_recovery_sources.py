@@ -190,3 +190,19 @@ def test_recovery_omits_a_transaction_without_a_status(start_cluster):
     return_with_old_disk(cluster, node, old_disk)
     accept_data_loss(cluster)
     assert cluster.fetch_value("SELECT count(*) FROM facts WHERE id > 0") == ROW_COUNT
+
+
+def test_database_without_connections_needs_force_after_a_split(start_cluster):
+    cluster = create_facts(start_cluster(2, max_node_count=3))
+    cluster.execute("CREATE DATABASE archive ALLOW_CONNECTIONS false")
+    node = cluster.data_nodes[0]
+    old_disk = node.copy_disk()
+    cluster.resize(3)
+    return_with_old_disk(cluster, node, old_disk)
+    result = run_command(cluster, "recover-shard", "--accept-data-loss")
+    assert result.returncode != 0
+    assert 'database "archive" allows no connections' in result.stderr
+    assert "--force" in result.stderr
+    result = run_command(cluster, "recover-shard", "--accept-data-loss", "--force")
+    assert result.returncode == 0, result.stderr
+    assert cluster.fetch_value("SELECT sum(amount) FROM facts") == ROW_COUNT

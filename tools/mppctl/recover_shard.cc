@@ -173,6 +173,14 @@ void check_dropped_columns(const ClusterConfig& config, const NodeConfig& coordi
       WHERE placement = 'round-robin'
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_name AND attisdropped)
       ORDER BY 1)";
+  for (const auto& row : connect_to_node(config, coordinator_node)
+                             .execute_statement("SELECT datname FROM pg_database WHERE NOT "
+                                                "datallowconn AND datname <> 'template0'")) {
+    throw_error(
+        "nothing was changed, because database \"{}\" allows no connections, so its round-robin "
+        "tables cannot be checked for dropped columns; set ALLOW_CONNECTIONS, or add --force",
+        row[0]);
+  }
   std::vector<std::string> table_names;
   visit_databases(config, coordinator_node, false, [&](Connection& database) {
     for (const auto& row : database.execute_statement(kQuery)) table_names.push_back(row[0]);
