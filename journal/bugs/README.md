@@ -251,6 +251,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An old disk made recover-shard fence the shards of a node that was only down](old_disk_fences_foreign_shards.md)
 - [An old disk from a time without the standby kept serving](old_disk_from_before_attachment.md)
 - [An old coordinator disk won a detachment](old_disk_started_twice.md)
+- [A standby with a disk from before a growth is promoted](old_disk_wins_election_before_growth.md)
 - [An old disk can win a tied election](old_disk_wins_tied_election.md)
 - [A standby that had followed an old disk stopped the current one](old_disk_with_old_standby.md)
 - [An old coordinator disk served from a stale replica](old_disk_with_stale_replica.md)

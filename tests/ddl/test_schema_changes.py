@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.derived_storage import get_storage_name
+from harness.derived_storage import check_no_orphans, get_storage_name
 from harness.explain import count_row_groups
 
 ROWS = "SELECT i, i % 100 - 50, i * 7919 % 1000, 'v' || i FROM generate_series(1, 20000) AS i"
@@ -198,6 +198,7 @@ def test_copy_of_a_widened_column(items, connection, column):
         [column, get_storage_name(connection, "by_day")],
     ).fetchall()
     assert stored_types == [("bigint",)]
+    check_no_orphans(connection)
 
 
 def test_compaction_applies_a_new_sort_order(connection):

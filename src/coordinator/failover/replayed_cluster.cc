@@ -4,6 +4,7 @@
 #include <iterator>
 #include <ranges>
 
+#include "common/default_timeouts.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "postgres/error_boundary.h"
@@ -39,8 +40,11 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
     cluster->awaited_nodes_ = cluster->node_sets_[0];
     cluster->awaited_nodes_.insert(cluster->node_sets_[1].begin(), cluster->node_sets_[1].end());
     for (NodeIndex index = 0; index < nodes.size(); ++index) {
-      if (!nodes[index].is_drained) cluster->awaited_nodes_.insert(index);
+      if (nodes[index].is_drained) continue;
+      cluster->awaited_nodes_.insert(index);
+      if (index >= layout->nodes.size()) cluster->added_nodes_.insert(index);
     }
+    cluster->added_node_deadline_ = std::chrono::steady_clock::now() + kVoteTimeout / 2;
     cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();
   }
@@ -68,7 +72,16 @@ bool ReplayedCluster::have_witnesses_accepted(Replies replies) const {
                                          witnesses_.size());
 }
 
+bool ReplayedCluster::have_added_nodes_accepted(Replies replies) const {
+  return std::ranges::all_of(added_nodes_, [&](NodeIndex index) {
+    const std::optional<DiskCheckReply>& reply = replies[index];
+    if (!reply) return std::chrono::steady_clock::now() >= added_node_deadline_;
+    return reply->cluster_id != history_.cluster_id || !is_objection(reply);
+  });
+}
+
 bool ReplayedCluster::is_disk_accepted(Replies replies) const {
+  if (!have_added_nodes_accepted(replies)) return false;
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
     const auto is_accepted = [&](NodeIndex index) { return has_current_disk(replies, index); };
     const size_t accepted_count = std::ranges::count_if(nodes, is_accepted);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "transaction/failover/election.h"
@@ -33,12 +34,18 @@ class ReplayedCluster {
 
  private:
   [[nodiscard]] bool has_current_disk(Replies replies, NodeIndex node_index) const;
+  [[nodiscard]] bool have_added_nodes_accepted(Replies replies) const;
 
   std::vector<Voter> nodes_;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets_;
   // The nodes that may know a later commit.
   std::set<NodeIndex> awaited_nodes_;
+  // Those of them that the layout lacks.
+  std::set<NodeIndex> added_nodes_;
+  // The nodes of a growth that has not begun need not exist, so an election awaits them only until
+  // then. Its requests last for at least kVoteTimeout.
+  std::chrono::steady_clock::time_point added_node_deadline_;
   // Most of these may store a later commit instead.
   std::set<NodeIndex> witnesses_;
   ReplayedHistory history_;
