@@ -1,15 +1,19 @@
-# A recovery across a split can divide a round-robin table differently (open)
+# A recovery across a split divided a round-robin table differently
 
 - **Found by:** The independent test of the recovery fixes.
 - **Symptom:** After `DROP COLUMN` of the distribution column, a resize and a recovery from a disk from before it, a table of 20,000
-  distinct rows had 20,288, of which 19,520 were distinct. The command had not announced that.
-- **Cause:** A split divides a table round-robin if its newest segment has no distribution columns. The old disk lacks the later
-  segments, and nothing records the decision. The layout does not record a shard's parent either, so an abandoned split into fewer
-  parts can be taken for the real one (read, not reproduced).
-- **Fix:** Before any change, `mppctl recover-shard` warns of both cases. It names the round-robin tables that have a dropped column,
-  and goes on only with `--force`, so that the operator can keep a copy of the disk.
-- **Still open:** A forced recovery loses and duplicates such rows. The layout would have to record the parts and the round-robin
-  tables of each split, and that could not cover the splits of earlier releases.
-- **Test:** `tests/replication/test_repeated_split_loses_rows.py`; `test_table_without_its_distribution_column_keeps_its_rows[True]` is
-  the expected failure.
-- **Cost:** The catalog does not tell which dropped column was a distribution column, so unaffected tables can be named too.
+  distinct rows had 20,288, of which 19,520 were distinct. A resize from 1 to 2 nodes that was replaced by one to 4 had the same effect
+  on any round-robin table.
+- **Cause:** A split divides a table round-robin if its newest segment has no distribution columns. The old disk has other segments,
+  and nothing recorded the decision. The layout did not record a shard's parent either, so an abandoned split was taken for a real one.
+- **Fix:** `ClusterLayout::splits` records the source, the parts and the round-robin tables of each split, in the change that publishes
+  it. A recovery repeats exactly that. It prefers the unsplit replica to the part of an abandoned attempt. A split also divides the
+  whole table by origin once `VACUUM` has rewritten any of its segments, since the record has one rule for each table.
+- **What no record can cover:** The splits of releases up to 0.3.0. The bucket ranges of a split into 2 and then 4 parts equal those of
+  an abandoned and a real one, and `VACUUM` erases from the surviving parts which rule made them. Only for shards that descend from such
+  a split does `recover-shard` still warn, and require `--force` beside a round-robin table with a dropped column. That check now ignores
+  a database whose `DROP DATABASE` was interrupted.
+- **Read, not reproduced:** A disk on which `VACUUM` has removed the dropped column cannot repeat a split by hash. That needs a `VACUUM` that
+  reached no other replica, and the replacement of that replica before the split.
+- **Tests:** `tests/replication/test_repeated_split_loses_rows.py`; `SplitHistoryTest.RepeatsTheRecordedSplitsAndNoAbandonedOne` is seeded.
+- **Cost:** The layout grows by about 25 bytes for each split, and by 8 for each round-robin table that a split has met.

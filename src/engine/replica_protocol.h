@@ -12,8 +12,9 @@
 
 namespace mpp {
 
-// The cluster version that has added ShardMap::fence_gxid, ReplicaStatus::prepared_gxids, and the
-// fields of RecoverReplica from `is_preparation` on.
+// The cluster version that has added ShardMap::fence_gxid, ReplicaStatus::prepared_gxids,
+// ClusterLayout::splits, SplitReplica::is_recorded, and the fields of RecoverReplica from
+// `is_preparation` on.
 inline constexpr uint32_t kVerifiedRecoveryVersion = 7;
 
 // A notification of the current map. The node uses it only to send the files of a load to the
@@ -100,6 +101,8 @@ struct SplitReplica {
   bool is_last_round = false;
   // Their rows are divided by origin, even in the segments that name distribution columns.
   std::vector<StorageId> round_robin_storage_ids;
+  // The request repeats a split that has divided no other table by origin.
+  bool is_recorded = false;
 };
 
 // Turns the node's own replica of a lost shard, even an incomplete one, into `replica`, after its

@@ -18,6 +18,7 @@ from harness.accounts import run_in_background
 from harness.shards import list_segment_files, wait_for_balance
 
 SETTINGS = {"mpp.repair_delay": "1h", "mpp.scrub_rate": 0, "mpp.segment_file_min_rows": 1000}
+VERSION_6 = {"mpp.test_max_cluster_version": 6}
 PLANS = "SELECT DISTINCT state, source FROM mpp.lost_shards"
 
 
@@ -192,12 +193,24 @@ def test_recovery_omits_a_transaction_without_a_status(start_cluster):
     assert cluster.fetch_value("SELECT count(*) FROM facts WHERE id > 0") == ROW_COUNT
 
 
+def resize_and_upgrade(cluster):
+    """Splits the shards under VERSION_6, which records no split, and activates the next version."""
+    cluster.resize(3)
+    cluster.stop()
+    cluster.settings["mpp.test_max_cluster_version"] = 7
+    cluster.start()
+    wait_until(lambda: cluster.fetch_value("SELECT mpp.get_cluster_version()") == 7)
+
+
 def test_database_without_connections_needs_force_after_a_split(start_cluster):
-    cluster = create_facts(start_cluster(2, max_node_count=3))
+    cluster = create_facts(start_cluster(2, VERSION_6, max_node_count=3))
+    # An interrupted DROP DATABASE leaves such an invalid database, whose tables do not matter.
+    cluster.execute("CREATE DATABASE abandoned ALLOW_CONNECTIONS false")
+    cluster.execute("UPDATE pg_database SET datconnlimit = -2 WHERE datname = 'abandoned'")
     cluster.execute("CREATE DATABASE archive ALLOW_CONNECTIONS false")
     node = cluster.data_nodes[0]
     old_disk = node.copy_disk()
-    cluster.resize(3)
+    resize_and_upgrade(cluster)
     return_with_old_disk(cluster, node, old_disk)
     result = run_command(cluster, "recover-shard", "--accept-data-loss")
     assert result.returncode != 0

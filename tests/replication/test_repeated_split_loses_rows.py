@@ -1,23 +1,27 @@
 """A disk from before a split supplies every row that was committed before it was copied."""
 
 import pytest
+from test_lost_shards import LATE_INSERT, accept_data_loss, create_facts, lose_disk, run_command
 from test_lost_shards import ROW_COUNT as FACT_COUNT
-from test_lost_shards import accept_data_loss, create_facts, run_command
-from test_recovery_sources import PLANS, return_with_old_disk
+from test_recovery_sources import PLANS, VERSION_6, resize_and_upgrade, return_with_old_disk
 
+from harness import wait_until
 from harness.shards import flip_middle_bit, list_shards
 
 ROW_COUNT = 20000
 COUNTS = "SELECT count(*), count(DISTINCT id) FROM notes WHERE id > 0"
 
 
-@pytest.fixture
-def cluster(start_cluster):
-    cluster = start_cluster(2, {"mpp.segment_file_min_rows": 500}, max_node_count=3)
+def create_notes(cluster):
     create_facts(cluster)
     cluster.execute("CREATE TABLE notes (key int PRIMARY KEY, id int)")
     cluster.execute(f"INSERT INTO notes SELECT n, n FROM generate_series(1, {ROW_COUNT}) n")
     return cluster
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return create_notes(start_cluster(2, {"mpp.segment_file_min_rows": 500}, max_node_count=5))
 
 
 def copy_disks(cluster):
@@ -33,16 +37,14 @@ def repeat_acceptance(cluster, *options):
     assert 0 in exit_codes
 
 
-def return_with_unsplit_disk(cluster, is_column_dropped):
-    if is_column_dropped:
-        cluster.execute("ALTER TABLE notes DROP COLUMN key")
-    disks = copy_disks(cluster)
-    values = "-n" if is_column_dropped else "-n, -n"
+def insert_later_rows(cluster):
     # Round-robin rows are distributed in batches, and each shard needs one.
     for first_id in range(1, 64000, 1000):
         ids = f"generate_series({first_id}, {first_id + 999})"
-        cluster.execute(f"INSERT INTO notes SELECT {values} FROM {ids} n")
-    cluster.resize(3)
+        cluster.execute(f"INSERT INTO notes (id) SELECT -n FROM {ids} n")
+
+
+def return_with_unsplit_disk(cluster, disks):
     # Each shard is split into two with consecutive ids. This node lacks one half of such a pair.
     node = next(
         node
@@ -55,20 +57,76 @@ def return_with_unsplit_disk(cluster, is_column_dropped):
     return_with_old_disk(cluster, node, disks[node])
 
 
-UNKNOWN_DIVISION = pytest.mark.xfail(
-    strict=True, reason="nothing records whether a split has divided a table by hash"
-)
-
-
-@pytest.mark.parametrize("is_column_dropped", [False, pytest.param(True, marks=UNKNOWN_DIVISION)])
+@pytest.mark.parametrize("is_column_dropped", [False, True])
 def test_table_without_its_distribution_column_keeps_its_rows(cluster, is_column_dropped):
-    return_with_unsplit_disk(cluster, is_column_dropped)
-    repeat_acceptance(cluster, *(["--force"] if is_column_dropped else []))
+    if is_column_dropped:
+        cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    else:
+        cluster.execute("CREATE SEQUENCE keys START 100000")
+        cluster.execute("ALTER TABLE notes ALTER key SET DEFAULT nextval('keys')")
+    disks = copy_disks(cluster)
+    insert_later_rows(cluster)
+    cluster.resize(3)
+    cluster.restart()
+    return_with_unsplit_disk(cluster, disks)
+    repeat_acceptance(cluster)
     assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
 
 
-def test_table_with_an_unknown_division_is_named_before_any_change(cluster):
-    return_with_unsplit_disk(cluster, is_column_dropped=True)
+def test_column_dropped_between_two_splits_loses_no_row(cluster):
+    node = cluster.data_nodes[1]
+    disk = node.copy_disk()
+    cluster.resize(3)
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    cluster.execute("VACUUM notes")
+    cluster.resize(5)
+    return_with_old_disk(cluster, node, disk)
+    repeat_acceptance(cluster)
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
+def test_split_by_hash_is_repeated_beside_deleted_round_robin_rows(cluster):
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    size_query = "SELECT sum(stored_bytes) FROM mpp.get_storage_usage('notes')"
+    old_size = cluster.fetch_value(size_query)
+    insert_later_rows(cluster)
+    disks = copy_disks(cluster)
+    cluster.execute("DELETE FROM notes WHERE id < 0")
+    wait_until(lambda: cluster.fetch_value(size_query) == old_size)
+    cluster.resize(3)
+    return_with_unsplit_disk(cluster, disks)
+    repeat_acceptance(cluster)
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
+def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
+    cluster = create_notes(start_cluster(1, max_node_count=4))
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    cluster.execute("VACUUM notes")
+    node = cluster.data_nodes[0]
+    disk = node.copy_disk()
+    writer = cluster.connect(autocommit=False)
+    writer.execute("DELETE FROM facts")
+    for node_count in (2, 4):
+        cluster.set_node_count(node_count)
+        assert run_command(cluster, "resize", "--nodes", node_count, "--timeout", 3).returncode == 1
+    cluster.restart()
+    cluster.resize(4)
+    # The first node may have all parts of one shard, which any division restores.
+    cluster.execute(LATE_INSERT)
+    lose_disk(cluster.data_nodes[1])
+    node.restore_disk(disk)
+    assert run_command(cluster, "start").returncode == 1
+    repeat_acceptance(cluster)
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
+def test_table_with_an_unknown_division_is_named_before_any_change(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    disks = copy_disks(cluster)
+    resize_and_upgrade(cluster)
+    return_with_unsplit_disk(cluster, disks)
     result = run_command(cluster, "recover-shard", "--accept-data-loss")
     assert result.returncode == 1
     assert "nothing was changed" in result.stderr

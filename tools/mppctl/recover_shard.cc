@@ -153,18 +153,21 @@ void check_acceptance(const LostShard& shard, const Options& options) {
   }
 }
 
-// A split retires the id of its shard, and gives higher ids to the parts.
-bool has_split_shards(CoordinatorClient& coordinator, Clock::time_point deadline) {
-  constexpr char kQuery[] = R"(
-      SELECT max(shard) >= count(*)
-      FROM (SELECT shard FROM mpp.shards WHERE state = 'synchronized'
-            UNION SELECT shard FROM mpp.lost_shards) AS shards
-      WHERE shard >= 0)";
-  return coordinator.execute_statement(kQuery, deadline).at(0).at(0) == "t";
+// Returns whether the recovery of `shard` may have to guess how a split has divided the tables.
+bool may_repeat_unrecorded_split(const LostShard& shard, CoordinatorClient& coordinator,
+                                 Clock::time_point deadline) {
+  if (!shard.may_use_old_disk()) return false;
+  const auto fetch_flag = [&](const std::string& query) {
+    return coordinator.execute_statement(query, deadline).at(0).at(0) == "t";
+  };
+  // During a rolling upgrade, the function may be missing, and no recovery repeats a split.
+  return fetch_flag("SELECT mpp.get_cluster_version() >= 7") &&
+         fetch_flag(fmt::format("SELECT mpp.has_unrecorded_split({})", shard.shard));
 }
 
-// Nothing records whether a split has divided a table that lost its distribution column by hash or
-// round-robin, nor which column that was. Throws if a table may be such a one.
+// An unrecorded split may have divided a table that lost its distribution column by hash or
+// round-robin, and the catalog does not show which column that was. Throws if a table may be such a
+// one.
 void check_dropped_columns(const ClusterConfig& config, const NodeConfig& coordinator_node) {
   constexpr char kQuery[] = R"(
       SELECT format('%I.%s', current_database(), (pg_identify_object(
@@ -175,7 +178,8 @@ void check_dropped_columns(const ClusterConfig& config, const NodeConfig& coordi
       ORDER BY 1)";
   for (const auto& row : connect_to_node(config, coordinator_node)
                              .execute_statement("SELECT datname FROM pg_database WHERE NOT "
-                                                "datallowconn AND datname <> 'template0'")) {
+                                                "datallowconn AND datname <> 'template0' AND "
+                                                "datconnlimit <> -2")) {
     throw_error(
         "nothing was changed, because database \"{}\" allows no connections, so its round-robin "
         "tables cannot be checked for dropped columns; set ALLOW_CONNECTIONS, or add --force",
@@ -253,12 +257,14 @@ void recover_shards(const Options& options) {
         "If a missing commit has rewritten a table, as VACUUM FULL does, that table also loses its "
         "older rows in the shard.\n");
   }
-  const bool may_repeat_splits = std::ranges::any_of(plans, &LostShard::may_use_old_disk) &&
-                                 has_split_shards(coordinator, deadline);
+  const bool may_repeat_splits = std::ranges::any_of(plans, [&](const LostShard& plan) {
+    return may_repeat_unrecorded_split(plan, coordinator, deadline);
+  });
   if (may_repeat_splits) {
     fmt::print(
-        "If an old disk is from before a resize, a round-robin table may lose or duplicate older "
-        "rows if its distribution column was dropped, or if the number of nodes changed again "
+        "If an old disk is from before a resize by release 0.3.0 or earlier, a round-robin table "
+        "may lose or duplicate older rows if its distribution column was dropped, or if the number "
+        "of nodes changed again "
         "during that resize.\n");
   }
   std::fflush(stdout);

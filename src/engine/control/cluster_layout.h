@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/shard_map.h"
+#include "storage/schema.h"
 
 namespace mpp {
 
@@ -18,6 +19,20 @@ struct ClusterNode {
   bool is_drained = false;
 
   bool operator==(const ClusterNode&) const = default;
+};
+
+// A published split, with what a recovery needs to repeat it on an older replica of its source.
+struct SplitRecord {
+  ShardId source_id = kInvalidShardId;
+  // In the order of their bucket ranges.
+  std::vector<ShardId> part_ids;
+  // The first replicas of the parts have this id. A lower one is that of an abandoned attempt.
+  ReplicaId replica_id = 0;
+  // The split has divided a table by origin if this and the earlier records list its storage an odd
+  // number of times. A table that is round-robin in all splits thus takes one entry.
+  std::vector<StorageId> toggled_storage_ids;
+
+  bool operator==(const SplitRecord&) const = default;
 };
 
 // What the coordinator stores about the nodes and shards. Its serialization is part of the on-disk
@@ -40,6 +55,8 @@ struct ClusterLayout {
   bool is_upgrade_pending = false;
   // The active cluster version; 0 in a layout of a release before 0.3.0.
   uint32_t cluster_version = 0;
+  // The splits since cluster version 7, the oldest first.
+  std::vector<SplitRecord> splits;
 
   bool operator==(const ClusterLayout&) const = default;
 };

@@ -72,6 +72,8 @@ struct LostShard {
   std::vector<NodeIndex> alternative_nodes;
   // A file of `source` is damaged.
   bool is_damaged = false;
+  // The shard descends from a split that has no SplitRecord.
+  bool has_unrecorded_split = false;
 
   bool operator==(const LostShard&) const = default;
 };

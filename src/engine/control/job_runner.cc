@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/control/split_comparison.h"
+#include "engine/control/split_history.h"
 
 namespace mpp {
 namespace {
@@ -275,6 +276,8 @@ void JobRunner::apply_result(const RunningJob& job) {
     case JobKind::kCopy:
       return editor_.add_replica(job.shard_id, {job.node_index, job.replica_id});
     case JobKind::kSplit:
+      if (editor_.get_next().cluster_version >= kVerifiedRecoveryVersion)
+        record_split(editor_.edit_layout(), job.shard_id, job.parts, job.divisions);
       return editor_.split_shard(job.shard_id, job.parts);
     case JobKind::kLeaderChange:
       return editor_.change_leader(job.shard_id, job.node_index);

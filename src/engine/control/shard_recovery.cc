@@ -14,11 +14,15 @@ ShardRecovery::Source ShardRecovery::find_unsplit_source(const Shard& shard,
                                                          NodeIndex node_index) const {
   Source source;
   if (!can_send_current_format()) return source;
+  const ClusterLayout& layout = editor_.get_next();
+  const auto get_rank = [&](const ReplicaStatus& status, const std::vector<SplitReplica>& splits) {
+    return std::tuple(status.is_damaged, is_abandoned_part(layout, status.replica), splits.size());
+  };
   for (const ReplicaStatus& status : monitor_.get_node(node_index).report.replicas) {
-    auto splits = list_splits(editor_.get_next().bucket_ranges, status.replica, shard.id);
+    auto splits = list_splits(layout, status.replica, shard.id);
     if (splits.empty()) continue;
-    if (source.splits.empty() || std::pair(status.is_damaged, splits.size()) <
-                                     std::pair(source.is_damaged(), source.splits.size()))
+    if (source.status == nullptr ||
+        get_rank(status, splits) < get_rank(*source.status, source.splits))
       source = {.kind = RecoverySource::kOldDisk,
                 .status = &status,
                 .splits = std::move(splits),
@@ -38,7 +42,10 @@ std::optional<ShardRecovery::Source> ShardRecovery::find_source(const Shard& sha
   }
   if (!node.is_answering()) return std::nullopt;
   Source source{RecoverySource::kOldDisk, node.find_replica(shard.id)};
-  if (source.status == nullptr) source = find_unsplit_source(shard, node_index);
+  if (source.status == nullptr || is_abandoned_part(editor_.get_next(), source.status->replica)) {
+    Source unsplit = find_unsplit_source(shard, node_index);
+    if (source.status == nullptr || unsplit.status != nullptr) source = std::move(unsplit);
+  }
   if (source.status == nullptr) return source;
   std::ranges::copy_if(source.status->prepared_gxids, std::back_inserter(source.forgotten_gxids),
                        [&](Gxid gxid) { return environment_.is_outcome_forgotten(gxid); });
@@ -91,7 +98,8 @@ RecoveryState ShardRecovery::find_state(const Shard& shard, const Source& source
 
 LostShard ShardRecovery::plan_recovery(const Shard& shard,
                                        std::span<const NodeIndex> targets) const {
-  LostShard plan{.shard_id = shard.id};
+  LostShard plan{.shard_id = shard.id,
+                 .has_unrecorded_split = has_unrecorded_split(editor_.get_next(), shard.id)};
   std::optional<std::tuple<bool, bool, bool, RecoverySource, int64_t, bool, bool>> best_rank;
   std::map<NodeIndex, Source> copies;
   Source best_source;

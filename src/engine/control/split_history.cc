@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "engine/control/shard_allocation.h"
 
@@ -29,7 +30,8 @@ std::vector<SplitPart> find_parts(std::span<const BucketRange> ranges, BucketRan
 }
 
 // The parent is the smallest shard that has a division with this part.
-std::optional<SplitReplica> find_last_split(std::span<const BucketRange> ranges, ShardId shard_id) {
+std::optional<SplitReplica> infer_last_split(std::span<const BucketRange> ranges,
+                                             ShardId shard_id) {
   const BucketRange range = ranges[shard_id];
   std::optional<SplitReplica> split;
   for (size_t parent_id = 0; parent_id < ranges.size(); ++parent_id) {
@@ -49,16 +51,80 @@ std::optional<SplitReplica> find_last_split(std::span<const BucketRange> ranges,
   return split;
 }
 
+// Returns the record of the split that has made the shard, or null.
+const SplitRecord* find_record(const ClusterLayout& layout, ShardId shard_id) {
+  const auto record = std::ranges::find_if(layout.splits, [&](const SplitRecord& each) {
+    return std::ranges::count(each.part_ids, shard_id) > 0;
+  });
+  return record == layout.splits.end() ? nullptr : &*record;
+}
+
+// Returns the tables that the last of `records` has divided by origin.
+std::set<StorageId> list_round_robin_storages(std::span<const SplitRecord> records) {
+  std::set<StorageId> storage_ids;
+  for (const SplitRecord& record : records) {
+    for (const StorageId storage_id : record.toggled_storage_ids) {
+      if (storage_ids.erase(storage_id) == 0) storage_ids.insert(storage_id);
+    }
+  }
+  return storage_ids;
+}
+
+std::optional<SplitReplica> find_last_split(const ClusterLayout& layout, ShardId shard_id) {
+  const SplitRecord* record = find_record(layout, shard_id);
+  if (record == nullptr) return infer_last_split(layout.bucket_ranges, shard_id);
+  const std::set<StorageId> storage_ids =
+      list_round_robin_storages({layout.splits.data(), record + 1});
+  SplitReplica split{.source = {record->source_id},
+                     .round_robin_storage_ids = {storage_ids.begin(), storage_ids.end()},
+                     .is_recorded = true};
+  for (const ShardId part_id : record->part_ids)
+    split.parts.push_back({{part_id}, layout.bucket_ranges.at(part_id)});
+  return split;
+}
+
 }  // namespace
 
-std::vector<SplitReplica> list_splits(std::span<const BucketRange> ranges, ShardReplica source,
+void record_split(ClusterLayout& layout, ShardId source_id, std::span<const SplitPart> parts,
+                  std::span<const std::vector<TableDivision>> replies) {
+  const std::set<StorageId> previous_ids = list_round_robin_storages(layout.splits);
+  std::set<StorageId> toggled_ids;
+  for (const std::vector<TableDivision>& reply : replies) {
+    for (const TableDivision& division : reply) {
+      if (division.is_round_robin != previous_ids.contains(division.storage_id))
+        toggled_ids.insert(division.storage_id);
+    }
+  }
+  SplitRecord record{.source_id = source_id,
+                     .replica_id = parts.front().replica.replica_id,
+                     .toggled_storage_ids = {toggled_ids.begin(), toggled_ids.end()}};
+  for (const SplitPart& part : parts) record.part_ids.push_back(part.replica.shard_id);
+  layout.splits.push_back(std::move(record));
+}
+
+bool is_abandoned_part(const ClusterLayout& layout, ShardReplica replica) {
+  const SplitRecord* record = find_record(layout, replica.shard_id);
+  return record != nullptr && replica.replica_id < record->replica_id;
+}
+
+bool has_unrecorded_split(const ClusterLayout& layout, ShardId shard_id) {
+  while (const SplitRecord* record = find_record(layout, shard_id)) shard_id = record->source_id;
+  const std::vector<BucketRange>& ranges = layout.bucket_ranges;
+  return shard_id < ranges.size() &&
+         std::ranges::any_of(
+             ranges,
+             [&](BucketRange range) { return is_proper_subrange(ranges[shard_id], range); });
+}
+
+std::vector<SplitReplica> list_splits(const ClusterLayout& layout, ShardReplica source,
                                       ShardId shard_id) {
+  const std::vector<BucketRange>& ranges = layout.bucket_ranges;
   if (source.shard_id >= ranges.size() || shard_id >= ranges.size() ||
       !is_proper_subrange(ranges[shard_id], ranges[source.shard_id]))
     return {};
   std::vector<SplitReplica> splits;
   while (shard_id != source.shard_id) {
-    std::optional<SplitReplica> split = find_last_split(ranges, shard_id);
+    std::optional<SplitReplica> split = find_last_split(layout, shard_id);
     if (!split) return {};
     shard_id = split->source.shard_id;
     splits.insert(splits.begin(), std::move(*split));

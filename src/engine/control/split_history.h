@@ -2,14 +2,27 @@
 
 #include <span>
 
+#include "engine/control/cluster_layout.h"
 #include "engine/replica_protocol.h"
 
 namespace mpp {
 
+// Appends a SplitRecord to `layout`. `replies` has ReplicaBuildReply::divisions of each replica,
+// which agree on the rules.
+void record_split(ClusterLayout& layout, ShardId source_id, std::span<const SplitPart> parts,
+                  std::span<const std::vector<TableDivision>> replies);
+
 // Returns the splits that have made the shard `shard_id` from that of `source`, the oldest first,
-// or nothing if it is no such part. `ranges` is ClusterLayout::bucket_ranges. Only `source` has a
-// replica id in the result.
-std::vector<SplitReplica> list_splits(std::span<const BucketRange> ranges, ShardReplica source,
+// or nothing if it is no such part. Only `source` has a replica id in the result. A split without a
+// record is inferred from layout.bucket_ranges.
+std::vector<SplitReplica> list_splits(const ClusterLayout& layout, ShardReplica source,
                                       ShardId shard_id);
+
+// Returns whether `replica` was made by a split that was not published. It may have other rows of
+// the round-robin tables than its shard.
+bool is_abandoned_part(const ClusterLayout& layout, ShardReplica replica);
+
+// Returns whether the shard descends from a split without a record.
+bool has_unrecorded_split(const ClusterLayout& layout, ShardId shard_id);
 
 }  // namespace mpp

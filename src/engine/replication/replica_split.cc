@@ -53,13 +53,20 @@ std::vector<std::vector<uint32_t>> assign_rows(const NumberedRows& rows,
 }
 
 // A table whose distribution column is dropped stays round-robin for as long as it has its storage.
-// Its older segments name that column until VACUUM rewrites them, on each replica separately.
+// Its older segments name that column until VACUUM rewrites them, on each replica separately. One
+// rule holds for all segments, because an older disk has the same rows in other segments.
 bool is_round_robin(const TableImage& table, const SplitReplica& request) {
+  if (std::ranges::count(request.round_robin_storage_ids, table.record.table_id.storage_id) > 0)
+    return true;
+  if (request.is_recorded) return false;
   const auto newest = std::ranges::max_element(table.segments, {}, [](const SegmentImage& each) {
     return each.stored->metadata.max_row_id;
   });
-  return newest->stored->metadata.design.distribution_columns.empty() ||
-         std::ranges::count(request.round_robin_storage_ids, table.record.table_id.storage_id) > 0;
+  return std::ranges::any_of(table.segments, [&](const SegmentImage& segment) {
+    const SegmentMetadata& metadata = segment.stored->metadata;
+    return metadata.design.distribution_columns.empty() &&
+           (&segment == &*newest || segment.versions.get_deleted_count() < metadata.row_count);
+  });
 }
 
 SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,

@@ -122,6 +122,13 @@ void accept_data_loss(int32_t shard_number, std::string_view node_name, std::str
   }
 }
 
+bool has_unrecorded_split(int32_t shard_number) {
+  const ControlSummary summary = get_control_state().summary.read_value();
+  return std::ranges::any_of(summary.lost_shards, [&](const LostShard& lost) {
+    return get_shard_number(lost.shard_id) == shard_number && lost.has_unrecorded_split;
+  });
+}
+
 bool announce_node_stop(uint32_t node_index) {
   if (node_index >= get_cluster_nodes().size()) {
     throw_error(sqlstate::kInvalidParameterValue, "the cluster has no node with node_index {}",
@@ -186,6 +193,11 @@ Datum mpp_accept_data_loss(PG_FUNCTION_ARGS) {
   const char* source = text_to_cstring(PG_GETARG_TEXT_PP(2));
   mpp::call_cpp([&] { mpp::accept_data_loss(PG_GETARG_INT32(0), node_name, source); });
   PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(mpp_has_unrecorded_split);
+Datum mpp_has_unrecorded_split(PG_FUNCTION_ARGS) {
+  PG_RETURN_BOOL(mpp::call_cpp([&] { return mpp::has_unrecorded_split(PG_GETARG_INT32(0)); }));
 }
 
 PG_FUNCTION_INFO_V1(mpp_announce_node_stop);
