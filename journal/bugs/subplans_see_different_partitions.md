@@ -16,8 +16,10 @@
   - Comparing the lists that were actually read, and planning again if they differ in a table that the plan uses. Chosen.
     It costs a copy of the `Query`. After 20 attempts the statement gets 40001.
 - **Execution:** The binder prunes the planned list of each named table, with a descriptor that includes partitions being
-  detached. The claims of a bulk modification include them too. A repetition by PostgreSQL's executor is planned with the
-  execution's snapshot, which cannot list such a partition, so it raises 40001.
+  detached. The claims of a bulk modification include them too.
+- **Repetition:** PostgreSQL's planner omits such a partition under the execution's snapshot, and the repetition raised 40001,
+  even if the statement only named the partition. If the subplan has it as a member, the repetition is now planned a second time, with a
+  partition directory that includes it. 40001 remains for a second concurrent detachment, of a partition that the subplan lacks.
 - **Wrong guess:** The first test paused the planner in an immutable function, and passed without the fix. It now waits for
   the lock of another table's partition.
 - **Test:** `tests/queries/test_concurrent_partition_changes.py`.

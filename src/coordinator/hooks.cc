@@ -167,7 +167,7 @@ void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
   refuse_unexpanded_view(*root->parse, static_cast<int>(relation->relid));
   hide_index_scans(relation_oid, relation);
   hide_current_constraints(*root->parse, relation_oid, relation);
-  if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid);
+  if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid, relation);
 }
 
 void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,

@@ -116,10 +116,11 @@ def test_bulk_update_changes_the_locked_rows_of_an_attached_partition(cluster, c
         assert result.result().rowcount == 600
 
 
-def detach_during_planning(cluster, connect, statement):
+def detach_during_planning(cluster, connect, statement, tables=PARTITIONS):
     """Return the cursor of `statement`, whose execution alone sees that february is detaching."""
     operator, holder, analyst = connect(), connect(), connect()
-    operator.execute(f"{PARTITIONS}; {ROWS}")
+    operator.execute(f"{tables}; {ROWS}")
+    parent = "sales" if tables == PARTITIONS else "quarter"
     analyst.execute("SET mpp.bulk_modification_rows = 0")
     with ThreadPoolExecutor(2) as executor:
         with holder.transaction():
@@ -127,7 +128,7 @@ def detach_during_planning(cluster, connect, statement):
             result = executor.submit(analyst.execute, statement)
             wait_until_blocked(cluster, analyst)
             detachment = executor.submit(
-                operator.execute, "ALTER TABLE sales DETACH PARTITION february CONCURRENTLY"
+                operator.execute, f"ALTER TABLE {parent} DETACH PARTITION february CONCURRENTLY"
             )
             wait_until_blocked(cluster, operator)
         detachment.result()
@@ -148,13 +149,34 @@ def test_execution_keeps_a_planned_partition_that_is_being_detached(cluster, con
     assert detach_during_planning(cluster, connect, statement).rowcount == 400
 
 
-def test_repetition_does_not_omit_a_partition_that_is_being_detached(cluster, connect):
-    with pytest.raises(psycopg.errors.SerializationFailure, match="february"):
-        detach_during_planning(cluster, connect, REPEATED_QUERY)
+@pytest.mark.parametrize("tables", [PARTITIONS, SUBPARTITIONS], ids=["direct", "nested"])
+def test_repetition_does_not_omit_a_partition_that_is_being_detached(cluster, connect, tables):
+    cursor = detach_during_planning(cluster, connect, REPEATED_QUERY, tables)
+    assert cursor.fetchall() == [(398,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.SerializationFailure, reason="the planner omits february"
+@pytest.mark.parametrize(
+    ("query", "expected_count"),
+    [
+        (f"{REPEATED_QUERY} WHERE id IN (SELECT id FROM sales WHERE month = 2)", 398),
+        (f"SELECT copy_value(({REPEATED_QUERY})) + (SELECT count(*) FROM february)", 598),
+    ],
+    ids=["two_references", "named_partition"],
 )
-def test_repetition_reads_a_partition_that_is_being_detached(cluster, connect):
-    assert detach_during_planning(cluster, connect, REPEATED_QUERY).fetchall() == [(398,)]
+def test_repetition_reads_a_partition_that_is_being_detached(
+    cluster, connect, query, expected_count
+):
+    assert detach_during_planning(cluster, connect, query).fetchall() == [(expected_count,)]
+
+
+def test_repetition_omits_a_partition_that_its_statement_omits(cluster, connect):
+    operator, holder = connect(), connect()
+    operator.execute(f"{PARTITIONS}; {ROWS}")
+    with ThreadPoolExecutor(1) as executor, holder.transaction():
+        holder.execute("LOCK sales IN ACCESS SHARE MODE")
+        executor.submit(
+            operator.execute, "ALTER TABLE sales DETACH PARTITION february CONCURRENTLY"
+        )
+        wait_until_blocked(cluster, operator)
+        query = f"SELECT ({REPEATED_QUERY}) + (SELECT count(*) FROM february)"
+        assert holder.execute(query).fetchall() == [(399,)]

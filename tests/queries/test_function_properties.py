@@ -38,6 +38,17 @@ def test_indirect_read_of_a_setting_is_detected(orders):
         ("", "result := pg_catalog.CURRENT_SETTING(E'App.Regio\\x6e', true)"),
         ("", "EXECUTE 'SELECT get_' || 'region(1)' INTO result"),
         ("", "SELECT name INTO result FROM current_region"),
+        *[
+            (f"{definition}; CREATE VIEW names AS {query}", "SELECT * INTO result FROM names")
+            for definition, query in [
+                ("", "TABLE current_region"),
+                ("", "SELECT get_region(1)"),
+                ("", "SELECT name FROM regions WHERE name IN (TABLE current_region)"),
+                ("", "WITH region AS (TABLE current_region) TABLE region"),
+                ("", "SELECT name FROM regions WHERE EXISTS (TABLE pg_settings)"),
+                ("ALTER TABLE regions ENABLE ROW LEVEL SECURITY", "TABLE regions"),
+            ]
+        ],
         ("CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = get_region)", "result := @# cost"),
         ("CREATE CAST (int AS text) WITH FUNCTION get_region", "result := cost::text"),
         (f"CREATE FUNCTION read_name() RETURNS text RETURN {REGION}", "result := read_name()"),
@@ -126,8 +137,25 @@ def test_invalid_body_of_an_unreached_function_raises_no_error(orders):
     orders.assert_same_result("SELECT run_invalid() FROM orders WHERE cost < 0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are overestimated")
-def test_function_that_reads_a_view_ignores_another_setting(orders):
-    orders.execute("CREATE VIEW region_names AS TABLE regions")
-    start_cursor(orders, "SELECT name INTO result FROM region_names")
+@pytest.mark.parametrize(
+    "body",
+    [
+        "SELECT name INTO result FROM region_names",
+        "SELECT name INTO result FROM nested_names",
+        "result := read_view()",
+    ],
+)
+def test_function_that_reads_a_view_ignores_another_setting(orders, body):
+    orders.execute(
+        """CREATE VIEW region_names AS TABLE regions;
+           CREATE VIEW nested_names AS SELECT lower(name) AS name FROM region_names;
+           CREATE FUNCTION read_view() RETURNS text STABLE RETURN (TABLE nested_names)"""
+    )
+    start_cursor(orders, body)
+    orders.assert_same_result("FETCH ALL report")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dynamic SQL may read any setting")
+def test_function_with_dynamic_sql_ignores_another_setting(orders):
+    start_cursor(orders, "EXECUTE 'TABLE regions' INTO result")
     orders.assert_same_result("FETCH ALL report")

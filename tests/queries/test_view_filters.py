@@ -1,5 +1,6 @@
 """A filter protects the select list of a view, also if PostgreSQL's executor reads that view."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -91,26 +92,76 @@ def test_volatile_filter_precedes_the_select_list_of_a_joined_view(oracle):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes compute the column first")
-@pytest.mark.parametrize(
-    "from_clause",
-    [
-        "(SELECT * FROM prices) p WHERE get_volatile(store_id) = 2",
-        "prices WHERE get_volatile(store_id) = 2 AND store_id IN (SELECT store_id FROM lines)",
-    ],
-)
-def test_volatile_filter_precedes_the_select_list_of_a_view_in_a_subplan(oracle, from_clause):
+VOLATILE_FILTER = "get_volatile(store_id) = 2"
+VOLATILE_STATEMENTS = [
+    f"SELECT price FROM prices WHERE {VOLATILE_FILTER}",
+    f"SELECT price FROM (SELECT * FROM prices) p WHERE {VOLATILE_FILTER}",
+    f"SELECT price FROM (SELECT * FROM prices ORDER BY store_id) p WHERE {VOLATILE_FILTER}",
+    f"SELECT price FROM (TABLE prices UNION ALL TABLE prices) p WHERE {VOLATILE_FILTER}",
+    f"SELECT price FROM (TABLE prices UNION TABLE prices) p WHERE {VOLATILE_FILTER}",
+    f"SELECT price FROM prices WHERE {VOLATILE_FILTER}"
+    " AND store_id IN (SELECT store_id FROM lines)",
+    f"SELECT sum(price), (SELECT count(*) FROM lines) FROM prices WHERE {VOLATILE_FILTER}",
+    f"WITH p AS (TABLE prices) SELECT price FROM p WHERE {VOLATILE_FILTER}",
+    f"WITH p AS NOT MATERIALIZED (TABLE prices) SELECT price FROM p WHERE {VOLATILE_FILTER}"
+    " UNION ALL SELECT price FROM p WHERE get_volatile(store_id) = 3",
+    "SELECT p.price FROM stores s LEFT JOIN (TABLE prices) p"
+    " ON p.store_id = s.store_id AND get_volatile(p.store_id) = 2",
+    f"INSERT INTO stores SELECT 99, price FROM (TABLE prices) p WHERE {VOLATILE_FILTER}",
+    "MERGE INTO stores s USING (TABLE prices) p"
+    " ON p.store_id = s.store_id AND get_volatile(p.store_id) = 2"
+    " WHEN MATCHED THEN UPDATE SET price = p.price RETURNING s.*",
+]
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_volatile_filter_precedes_the_select_list_of_a_view_in_a_subplan(oracle, view):
+    create_schema(oracle, view)
+    for statement in VOLATILE_STATEMENTS:
+        oracle.assert_same_outcome(statement)
+
+
+def test_view_below_a_volatile_filter_is_grouped_on_the_nodes(oracle):
     create_schema(oracle, "grouped")
-    oracle.assert_same_result(f"SELECT price FROM {from_clause}")
+    for statement in VOLATILE_STATEMENTS:
+        plan = "\n".join(line for (line,) in oracle.mpp.execute(f"EXPLAIN {statement}"))
+        assert re.search(r"MppQuery.*Aggregate", plan, re.DOTALL), statement
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repetition folds all parameters")
 def test_repetition_of_a_view_skips_an_unreached_subquery(oracle):
     create_schema(oracle, "grouped")
-    oracle.assert_same_result(
-        """UPDATE stores s SET price = (SELECT count(*) FROM prices
-               WHERE store_id = s.store_id + 100 AND price = (SELECT store_id FROM stores))"""
+    oracle.execute("CREATE SEQUENCE numbers; CREATE TABLE rates USING heap AS TABLE stores")
+    for value in [
+        "(SELECT store_id FROM stores)",
+        "(SELECT store_id FROM rates)",
+        "(SELECT nextval('numbers'))",
+        "(SELECT min(store_id) FROM rates WHERE store_id > 1)",
+        "get_stable((SELECT store_id FROM stores WHERE store_id <= s.store_id))",
+    ]:
+        for offset in [100, 25, 0]:
+            oracle.assert_same_outcome(
+                f"""UPDATE stores s SET price = (SELECT count(*) FROM prices
+                        WHERE store_id = s.store_id + {offset} AND price = {value}) RETURNING *"""
+            )
+            oracle.assert_same_result("SELECT nextval('numbers')")
+
+
+def test_repetition_of_a_view_has_the_variables_of_a_function(oracle):
+    create_schema(oracle, "grouped")
+    oracle.execute(
+        """CREATE FUNCTION count_prices(shift int, last_id int) RETURNS SETOF stores
+           LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY
+               UPDATE stores s SET price = (SELECT count(*) FROM prices
+                   WHERE store_id = s.store_id + shift AND store_id <> last_id
+                       AND price >= (SELECT store_id FROM stores WHERE store_id <= last_id))
+               RETURNING *;
+           END $$"""
     )
+    for mode in ["force_custom_plan", "force_generic_plan"]:
+        oracle.execute(f"SET plan_cache_mode = {mode}")
+        oracle.assert_same_result("SELECT * FROM count_prices(100, 5)")
+        oracle.assert_same_result("SELECT * FROM count_prices(0, 1)")
+        assert oracle.assert_same_error("SELECT * FROM count_prices(0, 5)") == "21000"
 
 
 def test_generic_plan_filters_a_view_by_each_value(oracle):

@@ -20,9 +20,11 @@ extern "C" {
 #include "catalog/pg_cast.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_rewrite_d.h"
 #include "catalog/pg_type_d.h"
 #include "common/keywords.h"
 #include "parser/scanner.h"
+#include "rewrite/rewriteSupport.h"
 #include "utils/builtins.h"
 #include "utils/catcache.h"
 #include "utils/fmgroids.h"
@@ -108,11 +110,21 @@ List* list_named_objects(int cache_id, const std::string& name) {
   return oids;
 }
 
-bool may_scan_run_code(Oid relation_oid) {
+bool may_scan_run_unknown_code(Oid relation_oid) {
   HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_oid));
   const auto* relation = tuple != nullptr ? as<FormData_pg_class>(GETSTRUCT(tuple)) : nullptr;
-  return relation == nullptr || relation->relrowsecurity || relation->relkind == RELKIND_VIEW ||
+  return relation == nullptr || relation->relrowsecurity ||
          relation->relkind == RELKIND_FOREIGN_TABLE;
+}
+
+// Returns null unless `relation_oid` is a view. Takes no lock on it.
+void* read_view_definition(Oid relation_oid) {
+  if (get_rel_relkind(relation_oid) != RELKIND_VIEW) return nullptr;
+  HeapTuple tuple = SearchSysCacheCopy2(RULERELNAME, ObjectIdGetDatum(relation_oid),
+                                        CStringGetDatum(ViewSelectRuleName));
+  if (tuple == nullptr) return nullptr;
+  return stringToNode(
+      TextDatumGetCString(SysCacheGetAttrNotNull(RULERELNAME, tuple, Anum_pg_rewrite_ev_action)));
 }
 
 // Returns NIL unless `function_oid` is an aggregate.
@@ -242,12 +254,7 @@ class SettingCollector {
     const std::string_view language =
         call_postgres([&] { return get_language_name(function->prolang, false); });
     if (const char* stored_tree = read_text(Anum_pg_proc_prosqlbody)) {
-      visit_descendants(call_postgres([&] { return stringToNode(stored_tree); }),
-                        [&](Node* node, Index) {
-                          add_node(node);
-                          if (IsA(node, RangeTblEntry))
-                            add_relation(as<RangeTblEntry>(node)->relid);
-                        });
+      add_stored_tree(call_postgres([&] { return stringToNode(stored_tree); }));
     } else if (language == "sql" || language == "plpgsql") {
       add_tokens(split_tokens(read_text(Anum_pg_proc_prosrc)));
     } else {
@@ -316,11 +323,21 @@ class SettingCollector {
     }
   }
 
+  // The rewriter has not expanded the views and policies of `tree`.
+  void add_stored_tree(void* tree) {
+    visit_descendants(tree, [&](Node* node, Index) {
+      add_node(node);
+      if (IsA(node, RangeTblEntry)) add_relation(as<RangeTblEntry>(node)->relid);
+    });
+  }
+
   void add_relation(Oid relation_oid) {
-    if (relation_oid != InvalidOid &&
-        call_postgres([&] { return may_scan_run_code(relation_oid); })) {
-      add_unknown_code();
+    if (!collects_reads() || relation_oid == InvalidOid ||
+        !visited_relation_oids_.insert(relation_oid).second) {
+      return;
     }
+    if (call_postgres([&] { return may_scan_run_unknown_code(relation_oid); })) add_unknown_code();
+    add_stored_tree(call_postgres([&] { return read_view_definition(relation_oid); }));
   }
 
   // `text` may be only the start of an argument of EXECUTE, which the lexer would refuse, so it is
@@ -369,6 +386,7 @@ class SettingCollector {
   const Volatility volatility_;
   SettingSet settings_;
   absl::flat_hash_set<Oid> visited_function_oids_;
+  absl::flat_hash_set<Oid> visited_relation_oids_;
   absl::flat_hash_set<Oid> visited_type_oids_;
   std::vector<Oid> pending_function_oids_;
   bool is_in_body_ = false;

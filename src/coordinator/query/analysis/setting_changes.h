@@ -8,8 +8,8 @@
 namespace mpp {
 
 // Does not examine the children of `node`. A stable function reads all settings if it is in another
-// language, or has dynamic SQL, a computed setting name, a volatile call with an effect, a view or
-// a table with row security. Throws PostgresError.
+// language, or has dynamic SQL, a computed setting name, a volatile call with an effect, a foreign
+// table or one with row security, also through a view. Throws PostgresError.
 SettingSet find_node_reads(Node* node);
 
 // Returns a String for each setting that `statement` or one of its volatile functions is seen to

@@ -10,7 +10,6 @@ extern "C" {
 #include "access/transam.h"
 #include "catalog/pg_inherits.h"
 #include "partitioning/partdesc.h"
-#include "utils/lsyscache.h"
 #include "utils/rel.h"
 }
 
@@ -133,20 +132,6 @@ void record_expanded_members(PlannerInfo* root, const RelOptInfo& relation,
     const RangeTblEntry& member_entry = *root->simple_rte_array[index];
     if (member_entry.rtekind == RTE_RELATION && member_entry.inh) record_parent_entry(root, index);
   }
-}
-
-void check_no_partition_is_omitted(const PlannedStmt& statement, PlannerInfo* root, Oid table_oid) {
-  Relation table = table_open(table_oid, NoLock);
-  PartitionDesc planned = PartitionDirectoryLookup(root->glob->partition_directory, table);
-  PartitionDesc all = RelationGetPartitionDesc(table, false);
-  for (const Oid oid : std::span(all->oids, all->detached_exist ? all->nparts : 0)) {
-    if (std::ranges::count(std::span(planned->oids, planned->nparts), oid) == 0 &&
-        list_member_oid(statement.relationOids, oid)) {
-      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-              errmsg("partition \"%s\" was detached during the statement", get_rel_name(oid)));
-    }
-  }
-  table_close(table, NoLock);
 }
 
 }  // namespace mpp

@@ -29,9 +29,4 @@ void record_member_list(Oid parent_oid, std::span<const Oid> member_oids);
 void record_expanded_members(PlannerInfo* root, const RelOptInfo& relation,
                              const RangeTblEntry& entry);
 
-// For a part of the running `statement` that PostgreSQL plans again. Raises 40001 if the planner
-// omits a partition of `table_oid` that `statement` uses, because it is being detached. C-style
-// code.
-void check_no_partition_is_omitted(const PlannedStmt& statement, PlannerInfo* root, Oid table_oid);
-
 }  // namespace mpp

@@ -10,43 +10,56 @@ extern "C" {
 namespace mpp {
 namespace {
 
-bool may_move_below_item(const Query& query, Node* item, bool reads_columns);
+struct FilterProperties {
+  bool reads_columns = true;
+  // The repetition after an error of the engine cannot evaluate such a filter a second time.
+  bool has_side_effect = true;
+};
 
-bool may_move_into_subquery(Query* query, bool reads_columns) {
-  if (query->commandType != CMD_SELECT || query->hasAggs || query->groupClause != NIL ||
-      query->groupingSets != NIL || query->distinctClause != NIL || query->hasWindowFuncs ||
-      query->limitCount != nullptr || query->limitOffset != nullptr) {
-    return false;
+bool has_computed_column(const Query& query) {
+  foreach_node(TargetEntry, target, query.targetList) {
+    if (!IsA(target->expr, Var) && !IsA(target->expr, Const) && !IsA(target->expr, Aggref)) {
+      return true;
+    }
   }
+  return false;
+}
+
+bool may_move_below_item(const Query& query, Node* item, FilterProperties filter);
+
+bool may_move_into_subquery(Query* query, FilterProperties filter) {
+  if (!accepts_volatile_filter(*query)) return false;
+  if (filter.has_side_effect && has_computed_column(*query)) return true;
+  // The filter becomes a HAVING clause.
+  if (query->hasAggs || query->groupClause != NIL || query->groupingSets != NIL) return false;
   Node* input = query->setOperations != nullptr ? query->setOperations : as_node(query->jointree);
-  return may_move_below_item(*query, input, reads_columns);
+  return may_move_below_item(*query, input, filter);
 }
 
 // `item` is a part of the join tree or of the set operations of `query`. A filter that reads no
 // column stays above a join.
-bool may_move_below_item(const Query& query, Node* item, bool reads_columns) {
+bool may_move_below_item(const Query& query, Node* item, FilterProperties filter) {
   call_postgres([] { check_stack_depth(); });
   switch (nodeTag(item)) {
     case T_FromExpr: {
       const List* items = as<FromExpr>(item)->fromlist;
-      if (list_length(items) != 1) return items != NIL && reads_columns;
-      return may_move_below_item(query, as_node(linitial(items)), reads_columns);
+      if (list_length(items) != 1) return items != NIL && filter.reads_columns;
+      return may_move_below_item(query, as_node(linitial(items)), filter);
     }
     case T_SetOperationStmt: {
       const auto* operation = as<SetOperationStmt>(item);
       return operation->op != SETOP_UNION || !operation->all ||
-             may_move_below_item(query, operation->larg, reads_columns) ||
-             may_move_below_item(query, operation->rarg, reads_columns);
+             may_move_below_item(query, operation->larg, filter) ||
+             may_move_below_item(query, operation->rarg, filter);
     }
     case T_RangeTblRef: {
       const RangeTblEntry* entry = rt_fetch(as<RangeTblRef>(item)->rtindex, query.rtable);
-      if (entry->rtekind == RTE_SUBQUERY)
-        return may_move_into_subquery(entry->subquery, reads_columns);
+      if (entry->rtekind == RTE_SUBQUERY) return may_move_into_subquery(entry->subquery, filter);
       // PostgreSQL may inline the query of a CTE or of a function.
       return entry->rtekind == RTE_CTE || entry->rtekind == RTE_FUNCTION;
     }
     default:
-      return reads_columns;
+      return filter.reads_columns;
   }
 }
 
@@ -59,13 +72,19 @@ bool has_movable_conjunct(const Query& query, Node* item, Node* predicate) {
     }
     return false;
   }
-  return analyze_expression(predicate).is_volatile() &&
-         (has_outer_column(predicate) ||
-          may_move_below_item(query, item,
-                              call_postgres([&] { return contain_vars_of_level(predicate, 0); })));
+  if (!analyze_expression(predicate).is_volatile()) return false;
+  const FilterProperties filter{call_postgres([&] { return contain_vars_of_level(predicate, 0); }),
+                                find_side_effect(predicate) != nullptr};
+  return has_outer_column(predicate) || may_move_below_item(query, item, filter);
 }
 
 }  // namespace
+
+bool accepts_volatile_filter(const Query& subquery) {
+  return subquery.commandType == CMD_SELECT && subquery.distinctClause == NIL &&
+         !subquery.hasWindowFuncs && subquery.limitCount == nullptr &&
+         subquery.limitOffset == nullptr;
+}
 
 bool has_volatile_input_filter(Query* query, Node* join_tree) {
   if (IsA(join_tree, RangeTblRef)) return false;
@@ -83,6 +102,6 @@ bool has_volatile_input_filter(Query* query, Node* join_tree) {
   return has_movable_conjunct(*query, join_tree, from->quals);
 }
 
-bool may_absorb_volatile_filter(Query* subquery) { return may_move_into_subquery(subquery, true); }
+bool may_absorb_volatile_filter(Query* subquery) { return may_move_into_subquery(subquery, {}); }
 
 }  // namespace mpp

@@ -9,9 +9,9 @@ void PostgresInputs::start_statements() {
   if (!scan_.has_query() || !statements_.empty()) return;
   foreach_ptr(List, source, scan_.get_postgres_sources()) {
     scan_.context.run_in_context([&] {
-      statements_.push_back(
-          std::make_unique<PostgresStatement>(get_field<PlannedStmt>(source, kStatementField),
-                                              &scan_.get_executor(), scan_.resource_owner));
+      statements_.push_back(std::make_unique<PostgresStatement>(
+          get_field<PlannedStmt>(source, kStatementField), &scan_.get_executor(),
+          scan_.get_executor().es_param_list_info, scan_.resource_owner));
     });
   }
 }

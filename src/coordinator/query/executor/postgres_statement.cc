@@ -37,14 +37,14 @@ TupleTableSlot* run_limited_recursion(PlanState* node) {
 }  // namespace
 
 PostgresStatement::PostgresStatement(PlannedStmt* statement, EState* parent,
-                                     ResourceOwner parent_owner)
+                                     ParamListInfo parameters, ResourceOwner parent_owner)
     : owner_(call_postgres(
           [&] { return ResourceOwnerCreate(parent_owner, "mpp PostgreSQL statement"); })) {
   call_with_own_resources([&] {
     MemoryContext caller_context = MemoryContextSwitchTo(parent->es_query_cxt);
-    query_ = CreateQueryDesc(
-        statement, parent->es_sourceText, parent->es_snapshot, parent->es_crosscheck_snapshot,
-        None_Receiver, parent->es_param_list_info, parent->es_queryEnv, parent->es_instrument);
+    query_ = CreateQueryDesc(statement, parent->es_sourceText, parent->es_snapshot,
+                             parent->es_crosscheck_snapshot, None_Receiver, parameters,
+                             parent->es_queryEnv, parent->es_instrument);
     ExecutorStart(query_, parent->es_top_eflags & (EXEC_FLAG_EXPLAIN_ONLY | EXEC_FLAG_WITH_NO_DATA |
                                                    EXEC_FLAG_EXPLAIN_GENERIC));
     MemoryContextSwitchTo(caller_context);

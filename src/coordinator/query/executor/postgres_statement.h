@@ -11,13 +11,14 @@ extern "C" {
 
 namespace mpp {
 
-// A PostgreSQL plan whose rows the engine reads, running with the snapshot and parameters of
+// A PostgreSQL plan whose rows the engine reads, running with the snapshot of
 // `parent`. Methods throw Error or PostgresError. It has its own resource owner below
 // `parent_owner`, so it can outlive a subtransaction in which it runs. After an error that aborts
 // the parent, neither finish() nor abandon() need be called.
 class PostgresStatement {
  public:
-  PostgresStatement(PlannedStmt* statement, EState* parent, ResourceOwner parent_owner);
+  PostgresStatement(PlannedStmt* statement, EState* parent, ParamListInfo parameters,
+                    ResourceOwner parent_owner);
 
   // The plan runs once, however many readers it has. All are created before the first one reads.
   // A reader evaluates up to `max_row_count` rows at once.

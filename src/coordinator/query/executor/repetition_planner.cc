@@ -21,8 +21,8 @@ namespace {
 
 class RepetitionSource final : public BatchSource {
  public:
-  RepetitionSource(PlannedStmt* plan, const ScanDescription& scan)
-      : statement_(plan, &scan.get_executor(), scan.resource_owner),
+  RepetitionSource(PlannedStmt* plan, const ScanDescription& scan, ParamListInfo parameters)
+      : statement_(plan, &scan.get_executor(), parameters, scan.resource_owner),
         // Reading ahead could raise the error again, for a row that is never fetched.
         reader_(statement_.create_reader(scan.may_stop_early ? 1 : kBatchRowCount)) {}
 
@@ -70,16 +70,19 @@ PlannedStmt* RepetitionPlanner::plan_in_postgres(const Query* query) const {
   scan_.context.run_in_context([&] {
     statement = plan_repetition(skip_dropped_view_checks(query),
                                 is_custom_plan ? executor.es_param_list_info : nullptr,
-                                *executor.es_plannedstmt);
+                                *executor.es_plannedstmt, scan_.query_fields);
   });
   return statement;
 }
 
 PlannedStmt* RepetitionPlanner::plan_filtered_repetition() {
-  Node* filters =
-      ConstantFolder(&scan_.state->ss.ps).fold_row_expression(scan_.get_repetition_filters());
+  Node* filters = ConstantFolder(&scan_.state->ss.ps)
+                      .fold_row_expression(parameters_.replace_pending_parameters(
+                          as_node(scan_.get_repetition_filters())));
+  const bool has_subquery = has_sublink(filters);
   Query* query = call_postgres([&] {
     Query* copy = copy_node(scan_.get_query());
+    copy->hasSubLinks |= has_subquery;
     copy->jointree->quals =
         make_and_qual(as_node(make_ands_explicit(as<List>(filters))), copy->jointree->quals);
     return copy;
@@ -106,7 +109,9 @@ std::unique_ptr<BatchSource> RepetitionPlanner::start_repetition() {
       scan_.get_repetition_filters() != NIL ? plan_filtered_repetition() : get_saved_plan();
   call_postgres([&] { remove_dropped_permissions(*plan); });
   std::unique_ptr<BatchSource> source;
-  scan_.context.run_in_context([&] { source = std::make_unique<RepetitionSource>(plan, scan_); });
+  scan_.context.run_in_context([&] {
+    source = std::make_unique<RepetitionSource>(plan, scan_, parameters_.get_parameter_list());
+  });
   return source;
 }
 

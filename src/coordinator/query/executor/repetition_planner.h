@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "coordinator/query/executor/batch_source.h"
+#include "coordinator/query/executor/initplan_parameters.h"
 #include "coordinator/query/executor/scan_description.h"
 
 namespace mpp {
@@ -31,6 +32,7 @@ class RepetitionPlanner {
   PlannedStmt* get_saved_plan();
 
   ScanDescription& scan_;
+  InitplanParameters parameters_{scan_};
   absl::flat_hash_map<const Query*, PlannedStmt*> saved_plans_;
   // That of save_plan(). It is raised only if the plan is needed.
   std::optional<Error> planning_error_;

@@ -6,7 +6,7 @@
 #include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/analysis/random_seed.h"
 #include "coordinator/query/analysis/setting_changes.h"
-#include "coordinator/query/binder/member_lists.h"
+#include "coordinator/query/planning/detaching_partitions.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/stable_sorts.h"
@@ -31,6 +31,7 @@ struct PlanningState {
   List* changed_settings = NIL;
   // Set by plan_repetition().
   const PlannedStmt* repeated_statement = nullptr;
+  DetachingPartitions* detaching_partitions = nullptr;
 };
 
 // Of the statement that the PostgreSQL planner is planning.
@@ -96,17 +97,20 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
 }
 
 PlannedStmt* plan_repetition(const Query* query, ParamListInfo parameters,
-                             const PlannedStmt& statement) {
+                             const PlannedStmt& statement, const List* query_fields) {
+  DetachingPartitions partitions(query_fields);
   const absl::Cleanup restore_state =
-      [previous = std::exchange(planning_state, {.repeated_statement = &statement})] {
+      [previous = std::exchange(planning_state, {.repeated_statement = &statement,
+                                                 .detaching_partitions = &partitions})] {
         planning_state = previous;
       };
-  return plan_without_speculation(query, parameters);
+  PlannedStmt* plan = plan_without_speculation(query, parameters);
+  return partitions.prepare_replanning() ? plan_without_speculation(query, parameters) : plan;
 }
 
-void check_repeated_partitions(PlannerInfo* root, Oid table_oid) {
-  if (planning_state.repeated_statement == nullptr) return;
-  check_no_partition_is_omitted(*planning_state.repeated_statement, root, table_oid);
+void check_repeated_partitions(PlannerInfo* root, Oid table_oid, RelOptInfo* relation) {
+  if (planning_state.detaching_partitions == nullptr) return;
+  planning_state.detaching_partitions->visit_table(root, table_oid, relation);
 }
 
 void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry) {

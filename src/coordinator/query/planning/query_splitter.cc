@@ -184,8 +184,13 @@ bool has_movable_volatile_filter(Query* query) {
 // Adds the subqueries and CTEs of `query` to `result.filtered_subqueries` where necessary.
 void mark_filtered_subqueries(Query* query, SplitResult& result) {
   const auto mark_subquery = [&](Query* subquery) {
-    if (subquery != nullptr && call_cpp([&] { return may_absorb_volatile_filter(subquery); }))
+    if (subquery == nullptr) return;
+    // One placeholder among the branches of a set operation would keep the filters from all.
+    if (query->setOperations != nullptr ? accepts_volatile_filter(*subquery) : call_cpp([&] {
+          return may_absorb_volatile_filter(subquery);
+        })) {
       result.filtered_subqueries = lappend(result.filtered_subqueries, subquery);
+    }
   };
   const auto has_filter = [](Node* node, Index) {
     return IsA(node, Query) && has_movable_volatile_filter(as<Query>(node));
@@ -344,8 +349,7 @@ bool reads_only_subquery(const Query& query) {
 }
 
 // So that the subquery at range table entry `index` evaluates no more than it would in a PostgreSQL
-// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`, or
-// would apply a filter to its groups that the engine cannot evaluate.
+// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`.
 void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
   auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
   Query* query = entry->subquery;
@@ -356,13 +360,9 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
     return;
   }
   if (!is_aggregated(*query) && !query->hasWindowFuncs && query->setOperations == nullptr &&
-      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr) {
-    if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
-      try_split(query, SplitPoint::kJoin, result);
-    }
-  } else if (is_aggregated(*query) && !query->hasWindowFuncs && query->distinctClause == NIL &&
-             query->limitCount == nullptr && has_side_effect_in_filter(*parent)) {
-    try_split(query, SplitPoint::kAggregation, result);
+      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr &&
+      contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
+    try_split(query, SplitPoint::kJoin, result);
   }
 }
 
@@ -374,13 +374,15 @@ bool split_subqueries(Node* node, void* context) {
   auto* query = as<Query>(node);
   auto& result = *as<SplitResult>(context);
   if (!reads_distributed_table(query)) return false;
+  const bool is_filtered = list_member_ptr(result.filtered_subqueries, query);
   const bool is_self_contained = (!is_plain_scan(*query) || query == result.insert_source) &&
                                  query->commandType == CMD_SELECT &&
-                                 !list_member_ptr(result.filtered_subqueries, query) &&
+                                 (!is_filtered || is_aggregated(*query)) &&
                                  !call_cpp([&] { return has_outer_reference(query); });
-  DistributedSubplan* subplan = is_self_contained && !reads_changed_setting(query, result)
-                                    ? try_distribute(copy_shallow(query), &result.fallback_reason)
-                                    : nullptr;
+  DistributedSubplan* subplan =
+      is_self_contained && !is_filtered && !reads_changed_setting(query, result)
+          ? try_distribute(copy_shallow(query), &result.fallback_reason)
+          : nullptr;
   if (subplan == nullptr) {
     split_query(query, is_self_contained, result);
     return false;
@@ -395,8 +397,10 @@ void split_query(Query* query, bool is_self_contained, SplitResult& result) {
   if (is_self_contained && query->setOperations == nullptr && query->rowMarks == NIL &&
       !query->hasModifyingCTE &&
       !(has_side_effect_in_filter(*query) && reads_only_subquery(*query))) {
+    // The sort of a filtered subquery follows the filter.
     const bool has_late_steps =
-        query->sortClause != NIL || query->limitCount != nullptr || query->hasWindowFuncs;
+        (query->sortClause != NIL || query->limitCount != nullptr || query->hasWindowFuncs) &&
+        !list_member_ptr(result.filtered_subqueries, query);
     const bool is_split =
         (has_late_steps && !query->hasTargetSRFs && query->distinctClause == NIL &&
          try_split(query, SplitPoint::kLimit, result)) ||

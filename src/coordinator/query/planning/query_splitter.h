@@ -14,7 +14,8 @@ struct SplitResult {
   // The result of list_changed_settings(). The engine evaluates stable expressions in advance, so
   // it gets none that PostgreSQL would evaluate between two rows with one of those settings.
   List* changed_settings = NIL;
-  // The Queries into which PostgreSQL's planner may move a volatile filter. They stay unsplit.
+  // The Queries into which PostgreSQL's planner may move a volatile filter. The engine runs at most
+  // their aggregation.
   List* filtered_subqueries = NIL;
 };
 
