@@ -1,9 +1,17 @@
-# The stop of a whole host fails a long cursor, and writes beside a cut link (open)
+# The stop of a whole host failed a long cursor, open writers, and writes beside a cut link
 
 - **Found by:** The independent check of clients' histories (`planned_stop_read`).
-- **Symptom:** A cursor that has returned 4.3 million rows, and stays open for 30 s, fails with 08006 after `mppctl stop` without `--node`.
-  Beside a cut link, that stop can also leave no connected nodes with every shard.
-- **Cause:** Beyond `mpp.session_memory_limit`, a session forgets which rows it has returned, so the read cannot continue elsewhere. The stop of
-  a host is also that of its shutdown, and so refuses nothing; `stop --node` refuses.
-- **Not tried:** Keeping the rows' hashes in a file. Every large export would then hash each row and write 16 bytes for it.
-- **Tests:** `test_stop_of_a_host_fails_no_long_cursor`, and the second case of `test_planned_stop_beside_a_cut_link_fails_no_write`, are expected failures.
+- **Symptom:** A cursor that had returned 4.3 million rows, and stayed open for 30 s, failed with 08006 after `mppctl stop` without `--node`.
+  Beside a cut link, that stop could also leave no connected nodes with every shard.
+- **Cause:** Beyond `mpp.session_memory_limit`, a session forgot which rows it had returned, so the read could not continue elsewhere. The stop of
+  a host is also that of a shutdown, and so refused nothing.
+- **Fix:** A cursor writes the further hashes to a temporary file. Its repetition matches the new rows against that file in passes, so it
+  needs bounded memory, and keeps their order. It also survives a lost node. For what cannot move (a writer, a volatile or very long
+  statement, a cut link), the stop of a host refuses as `stop --node` does. It still refuses nothing once it takes a shard's last replica, or
+  if no coordinator answers. The systemd unit follows a refused stop with `--force`.
+- **Rejected:** The file for every statement, since each large export would hash all its rows; a statement ends by itself, and the stop waits or refuses.
+  Under `temp_file_limit` there is no file either: the repetition could exceed that limit where the stop would have waited.
+- **Tests:** `test_stop_of_a_host_fails_no_long_cursor`, `test_stop_of_a_host_refuses_to_fail_a_transaction`,
+  `test_cursor_continues_beyond_the_memory_limit`, `test_planned_stop_beside_a_cut_link_fails_no_write`, and the seeded `ReturnedRowsTest`.
+- **Cost:** With mirrors, a cursor hashes all its rows, and writes 16 bytes for each beyond 4.2 million. A repetition reads that file once for
+  each 524,288 rows. A script that stops data hosts beside open transactions needs `--force`.

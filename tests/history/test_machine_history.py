@@ -138,12 +138,7 @@ def test_cluster_continues_on_one_side_of_a_partition_among_the_data_nodes(machi
     assert rows == [(99998,)]
 
 
-HOST_STOP_XFAIL = pytest.mark.xfail(
-    strict=False, raises=TimeoutError, reason="the stop of a whole host refuses nothing"
-)
-
-
-@pytest.mark.parametrize("selection", [["--node=data2"], pytest.param([], marks=HOST_STOP_XFAIL)])
+@pytest.mark.parametrize("selection", [["--node=data2"], []])
 @pytest.mark.parametrize("mirror_count", [1])
 def test_planned_stop_beside_a_cut_link_fails_no_write(machines, selection):
     hosts = list(map(get_host, machines.data_nodes))

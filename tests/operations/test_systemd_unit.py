@@ -44,10 +44,10 @@ def test_commands_of_the_unit_start_and_stop_the_servers(unit_path, tmp_path):
     )
 
     def run_command(key):
-        (line,) = re.findall(rf"^{key}=-?(.*)", unit_path.read_text(), re.MULTILINE)
-        command = shlex.split(line.replace("${MPP_HOST}", "127.0.0.1"))
-        # A system service has neither a home directory nor a locale.
-        subprocess.run(command, cwd="/", env={"PATH": "/usr/bin:/bin"}, check=True, timeout=300)
+        for line in re.findall(rf"^{key}=-?(.*)", unit_path.read_text(), re.MULTILINE):
+            command = shlex.split(line.replace("${MPP_HOST}", "127.0.0.1"))
+            # A system service has neither a home directory nor a locale.
+            subprocess.run(command, cwd="/", env={"PATH": "/usr/bin:/bin"}, check=True, timeout=300)
         servers = json.loads(run_mppctl("status", "--config", config_path, "--json").stdout)
         return [server["state"] for server in servers]
 

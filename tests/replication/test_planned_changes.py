@@ -10,9 +10,10 @@ import pytest
 from harness import wait_until
 from harness.accounts import run_in_background
 from harness.cluster import run_mppctl
+from harness.commands import get_mppctl_error
 from harness.hosts import Hosts
 from harness.manual_hosts import ManualHosts
-from harness.shards import list_copy_counts, list_shards, wait_for_removal
+from harness.shards import list_copy_counts, list_shards, wait_for_balance, wait_for_removal
 
 ROW_COUNT = 400000
 CREATE_PARCELS = (
@@ -88,11 +89,6 @@ def test_stop_fails_no_cursor_that_outlasts_its_timeout(start_cluster):
     cluster.stop(cluster.data_nodes[1])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.ConnectionFailure,
-    reason="the stop of a whole host refuses nothing, and the cursor cannot restart on other nodes",
-)
 def test_stop_of_a_host_fails_no_long_cursor(tmp_path):
     with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
         hosts.start()
@@ -100,9 +96,31 @@ def test_stop_of_a_host_fails_no_long_cursor(tmp_path):
         node = hosts.data_nodes[1]
         with hosts.connect(autocommit=False) as reader:
             reader.execute("SET mpp.session_memory_limit = '64kB'")
-            reader.execute("DECLARE long NO SCROLL CURSOR FOR TABLE parcels; MOVE 10000 IN long")
+            reader.execute("DECLARE long NO SCROLL CURSOR FOR TABLE parcels")
+            rows = reader.execute("FETCH 10000 IN long").fetchall()
             hosts.run("stop", node)
-            assert reader.execute("MOVE ALL IN long").rowcount == ROW_COUNT - 10000
+            rows += reader.execute("FETCH ALL IN long").fetchall()
+        assert sorted(row[0] for row in rows) == list(range(1, ROW_COUNT + 1))
+
+
+def test_stop_of_a_host_refuses_to_fail_a_transaction(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.start()
+        hosts.execute(CREATE_PARCELS)
+        node = hosts.data_nodes[1]
+        command = ("stop", *hosts.get_layout(node), "--timeout=5")
+        with open_cursor(hosts, "SELECT *, gen_random_uuid() FROM parcels", 1000) as session:
+            assert "no node was stopped" in get_mppctl_error(*command)
+            assert session.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 1000
+        wait_for_balance(hosts)
+        with hosts.connect(autocommit=False) as session:
+            session.execute("DELETE FROM parcels WHERE id <= 1000")
+            assert "no node was stopped" in get_mppctl_error(*command)
+        assert hosts.execute("SELECT count(*) FROM parcels") == [(ROW_COUNT - 1000,)]
+        # The stop of the last replicas is a shutdown of the cluster.
+        for node in hosts.data_nodes:
+            hosts.run("stop", node)
+            assert node.get_pid() is None
 
 
 def test_stop_refuses_to_take_the_last_replica(start_cluster):

@@ -165,9 +165,23 @@ def test_query_continues_after_it_has_returned_rows(cluster):
     assert sorted(row[0] for row in rows) == sorted(2 * list(range(1, ROW_COUNT + 1)))
 
 
-def test_query_fails_if_its_returned_rows_exceed_the_memory_limit(cluster):
+@pytest.mark.parametrize("order", ["", "ORDER BY id"])
+def test_cursor_continues_beyond_the_memory_limit(cluster, order):
     connection = cluster.connect(autocommit=False)
     connection.execute("SET mpp.session_memory_limit = '64kB'")
+    connection.execute(
+        f"DECLARE c NO SCROLL CURSOR FOR SELECT id, label FROM links, (VALUES (1), (2)) {order}"
+    )
+    rows = connection.execute("FETCH 100000 FROM c").fetchall()
+    cluster.data_nodes[0].kill()
+    rows += connection.execute("FETCH ALL FROM c").fetchall()
+    ids = [row[0] for row in rows]
+    assert (ids if order else sorted(ids)) == sorted(2 * list(range(1, ROW_COUNT + 1)))
+
+
+def test_query_fails_if_its_returned_rows_exceed_the_memory_limit(cluster):
+    connection = cluster.connect(autocommit=False)
+    connection.execute("SET mpp.session_memory_limit = '64kB'; SET temp_file_limit = '1GB'")
     connection.execute("DECLARE c CURSOR FOR SELECT id, label FROM links, digits")
     connection.execute("FETCH 100000 FROM c")
     cluster.data_nodes[0].kill()

@@ -101,11 +101,10 @@ void stop_cluster(const Options& options) {
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
   if (!options.is_immediate && std::ranges::none_of(servers, is_acting_coordinator)) {
     const std::chrono::seconds handover_timeout(options.is_forced ? 3 : 30);
-    const bool has_node_names = !options.node_names.empty();
     hand_over_shards(
         update_node_list(read_stored_config(options), options), servers,
-        {.keeps_last_replicas = has_node_names,
-         .keeps_transactions = has_node_names && !options.is_forced,
+        {.keeps_last_replicas = !options.node_names.empty(),
+         .keeps_transactions = !options.is_forced,
          .deadline = Clock::now() + std::min(options.get_timeout(), handover_timeout)});
   }
   if (options.node_names.empty())

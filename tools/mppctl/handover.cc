@@ -49,14 +49,6 @@ constexpr char kWritersQuery[] = R"(
     FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename IS NOT NULL
     ORDER BY xact_start LIMIT 5)";
 
-[[noreturn]] void refuse_stop(const std::string& shard) {
-  throw_error(
-      "no node was stopped, because no other running node has a synchronized replica of shard {}; "
-      "start the nodes that mpp.shards shows as stale, stop the coordinator first, or use "
-      "--immediate",
-      shard);
-}
-
 class Handover {
  public:
   Handover(const ClusterConfig& config, std::string index_list, const HandoverOptions& options)
@@ -66,21 +58,25 @@ class Handover {
     if (config_.mirror_count == 0 && execute_statement(kMirrorQuery) != Rows{{"t"}}) return;
     // The announcement would already cost the other shards a replica.
     for (const auto& row : list_guarded_shards()) {
-      if (row[2] == "f") refuse_stop(row[0]);
+      if (row[2] == "f") handle_last_replica(row[0]);
     }
     check_links();
     const auto is_complete = [&] {
       const auto rows = execute_statement(fmt::format(kAnnouncementQuery, index_list_));
-      return rows ? rows != Rows{{"f"}} && list_guarded_shards().empty()
-                  : !coordinator_.has_answered();
+      if (!rows) return !coordinator_.has_answered();
+      return rows != Rows{{"f"}} &&
+             (!options_.keeps_last_replicas || list_guarded_shards().empty());
     };
     if (wait_until(is_complete, options_.deadline)) return;
     // A follower stays listed only if its leader is not usable, as when it is being stopped too.
     const Rows remaining_shards = list_guarded_shards();
     for (const auto& row : remaining_shards) {
-      if (row[1] == "f" || row[3] == "t") refuse_stop(row[0]);
+      if (row[1] == "f" || row[3] == "t") handle_last_replica(row[0]);
     }
-    if (options_.keeps_transactions) return check_transactions(remaining_shards);
+    if (options_.keeps_transactions) {
+      check_transactions(remaining_shards);
+      if (remaining_shards.empty()) return;
+    }
     fmt::print(stderr,
                "Not all shards were handed over in time. Their open transactions will fail, and "
                "those without another replica are unavailable until the next start.\n");
@@ -102,8 +98,19 @@ class Handover {
         absl::StripAsciiWhitespace(coordinator_.get_last_error()));
   }
 
+  // Without keeps_last_replicas, the cluster is being shut down, which ends all transactions.
+  void handle_last_replica(const std::string& shard) {
+    options_.keeps_transactions = false;
+    if (!options_.keeps_last_replicas) return;
+    throw_error(
+        "no node was stopped, because no other running node has a synchronized replica of shard "
+        "{}; start the nodes that mpp.shards shows as stale, stop the coordinator first, or use "
+        "--immediate",
+        shard);
+  }
+
   Rows list_guarded_shards() {
-    if (!options_.keeps_last_replicas) return {};
+    if (!options_.keeps_last_replicas && !options_.keeps_transactions) return {};
     return execute_statement(fmt::format(kListedShardsQuery, index_list_)).value_or(Rows());
   }
 
@@ -115,25 +122,24 @@ class Handover {
     if (rows.empty()) return;
     throw_error(
         "no node was stopped, because node \"{}\" would have to take over a shard, but cannot "
-        "reach "
-        "another data node; repair that link, or use --force",
+        "reach another data node; repair that link, or use --force",
         rows[0][0]);
   }
 
-  // Throws unless the last obstacle has just disappeared.
+  // Throws if a transaction is in the way, and with keeps_last_replicas if any shard remains.
   void check_transactions(const Rows& remaining_shards) {
     check_links();
     if (remaining_shards.empty()) {
       if (execute_statement(fmt::format(kAnnouncementQuery, index_list_)) != Rows{{"f"}}) return;
       throw_error(
           "no node was stopped, because a statement or cursor that cannot move to other nodes "
-          "still "
-          "reads from it; let it end, or abort it with --force. See mpp.query_progress.");
+          "still reads from it; let it end, or abort it with --force. See mpp.query_progress.");
     }
     std::string writers;
     for (const auto& row : execute_statement(kWritersQuery).value_or(Rows()))
       writers += "\n" + row[0];
     if (writers.empty()) {
+      if (!options_.keeps_last_replicas) return;
       throw_error(
           "no node was stopped, because no other node has taken over shard {}; see mpp.shards and "
           "mpp.balance, or use --force",
@@ -147,7 +153,7 @@ class Handover {
 
   const ClusterConfig& config_;
   const std::string index_list_;
-  const HandoverOptions& options_;
+  HandoverOptions options_;
   CoordinatorClient coordinator_{config_};
 };
 

@@ -9,7 +9,8 @@ namespace mppctl {
 struct HandoverOptions {
   // Throw if the stop would make a mirrored shard unavailable, or if that cannot be determined.
   bool keeps_last_replicas = false;
-  // Throw if the stop would fail a transaction. Needs `keeps_last_replicas`.
+  // Throw if the stop would fail a transaction, unless it also makes a shard unavailable, as in a
+  // shutdown of the cluster.
   bool keeps_transactions = false;
   Clock::time_point deadline;
 };

@@ -27,6 +27,11 @@
 #include "postgres/postgres_expression.h"
 #include "postgres/settings.h"
 
+extern "C" {
+#include "tcop/pquery.h"
+#include "utils/guc.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -67,6 +72,14 @@ bool has_sort(const PlanNode& node) {
   return std::holds_alternative<SortOperator>(node.operation) ||
          std::holds_alternative<WindowOperator>(node.operation) ||
          std::ranges::any_of(node.children, has_sort);
+}
+
+// Only a cursor can stay open without a limit, and a statement would pay for hashing all its rows.
+// Under temp_file_limit, the repetition could fail where a planned stop would have waited.
+std::optional<ReturnedRows::SpillOptions> get_spill_options() {
+  if (ActivePortal == nullptr || ActivePortal->name[0] == '\0' || temp_file_limit >= 0)
+    return std::nullopt;
+  return ReturnedRows::SpillOptions{make_session_spill_directory(), check_for_interrupts};
 }
 
 AdmissionRequest make_admission_request(const QueryPlan& plan) {
@@ -211,8 +224,9 @@ class RetryingQuery final : public DistributedQuery {
         has_arbitrary_rows_(has_arbitrary_rows),
         grant_(make_admission_request(*plan_)),
         sources_(std::move(external_sources), get_session_memory_limit_bytes()),
-        returned_rows_(retry_.has_spare_replicas() ? get_session_memory_limit_bytes()
-                                                   : kMaxUnreplicatedHistoryBytes) {}
+        returned_rows_(retry_.has_spare_replicas()
+                           ? ReturnedRows(get_session_memory_limit_bytes(), get_spill_options())
+                           : ReturnedRows(kMaxUnreplicatedHistoryBytes)) {}
 
   bool fetch_batch(Batch& batch) override {
     if (attempt_ && attempt_->reclaim_nodes() && retry_.has_retired_node(attempt_->get_nodes())) {
@@ -221,25 +235,21 @@ class RetryingQuery final : public DistributedQuery {
       attempt_.reset();
       held_rows_.reset();
     }
+    const auto hold = std::bind_front(&RetryingQuery::hold_new_rows, this);
     while (true) {
       if (held_rows_ && !returned_rows_.has_unmatched_rows()) {
         if (held_rows_->read_batch(batch)) break;
         held_rows_.reset();
       }
       if (!fetch_from_any_attempt(batch)) {
+        returned_rows_.match_deferred_rows(hold);
         if (returned_rows_.has_unmatched_rows()) throw Error(last_error_);
         grant_.reset();
+        if (held_rows_) continue;
         return false;
       }
       if (!returned_rows_.has_unmatched_rows()) break;
-      const Batch new_rows = returned_rows_.remove_matching_rows(batch);
-      // In a sorted result, a new row before a returned one is a tie only if the rows are the same.
-      if (returned_rows_.has_early_new_row() && has_arbitrary_rows_ && has_sort(plan_->root))
-        throw Error(last_error_);
-      if (new_rows.row_count > 0) {
-        if (!held_rows_) held_rows_ = SpillFile::create(make_session_spill_directory());
-        held_rows_->write_batch(new_rows);
-      }
+      returned_rows_.match_rows(batch, hold);
     }
     returned_rows_.add_rows(batch);
     // An idle cursor that can continue on other nodes need not delay a planned stop.
@@ -268,6 +278,15 @@ class RetryingQuery final : public DistributedQuery {
     if (!returned_rows_.is_empty()) remove_broadcast_caching(*assigned_plan);
     assign_plan_to_replicas(*assigned_plan);
     return assigned_plan;
+  }
+
+  void hold_new_rows(const Batch& new_rows) {
+    // In a sorted result, a new row before a returned one is a tie only if the rows are the same.
+    if (returned_rows_.has_early_new_row() && has_arbitrary_rows_ && has_sort(plan_->root))
+      throw Error(last_error_);
+    if (new_rows.row_count == 0) return;
+    if (!held_rows_) held_rows_ = SpillFile::create(make_session_spill_directory());
+    held_rows_->write_batch(new_rows);
   }
 
   void start_attempt() {

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "common/error.h"
 #include "common/hash.h"
 
 namespace mpp {
@@ -12,6 +13,23 @@ namespace {
 constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
 // A small batch may keep a whole message alive.
 constexpr size_t kMaxRetainedBatchCount = 16;
+constexpr size_t kFingerprintsPerBatch = 2048;
+
+template <typename Fingerprints>
+void write_fingerprints(SpillFile& file, const Fingerprints& fingerprints) {
+  for (size_t begin = 0; begin < fingerprints.size(); begin += kFingerprintsPerBatch) {
+    const auto count =
+        static_cast<uint32_t>(std::min(kFingerprintsPerBatch, fingerprints.size() - begin));
+    Batch batch{{make_flat_vector(TypeId::kInt64, count), make_flat_vector(TypeId::kInt64, count)},
+                count};
+    for (uint32_t row = 0; row < count; ++row) {
+      const auto [first, second] = fingerprints[begin + row];
+      batch.columns[0].get_values<int64_t>()[row] = static_cast<int64_t>(first);
+      batch.columns[1].get_values<int64_t>()[row] = static_cast<int64_t>(second);
+    }
+    file.write_batch(batch);
+  }
+}
 
 }  // namespace
 
@@ -57,17 +75,33 @@ void ReturnedRows::hash_retained_batches() {
   retained_byte_count_ = 0;
 }
 
+void ReturnedRows::spill_fingerprints() {
+  hash_retained_batches();
+  try {
+    if (!file_) file_ = SpillFile::create(spill_options_.directory);
+    write_fingerprints(*file_, fingerprints_);
+    file_row_count_ += fingerprints_.size();
+  } catch (const Error&) {
+    // A full disk must not fail a query that will probably not be repeated.
+    file_.reset();
+    is_spill_allowed_ = false;
+  }
+  fingerprints_.clear();
+}
+
 void ReturnedRows::add_rows(const Batch& rows) {
   row_count_ += rows.row_count;
-  if (!is_complete()) {
+  if (!is_complete() && !is_spill_allowed_) {
     retained_batches_.clear();
     fingerprints_.clear();
     return;
   }
   retained_batches_.push_back(rows);
   retained_byte_count_ += rows.get_byte_count();
-  if (retained_byte_count_ > kMaxRetainedBytes ||
-      retained_batches_.size() > kMaxRetainedBatchCount) {
+  if (row_count_ - file_row_count_ > max_row_count_) {
+    spill_fingerprints();
+  } else if (retained_byte_count_ > kMaxRetainedBytes ||
+             retained_batches_.size() > kMaxRetainedBatchCount) {
     hash_retained_batches();
   }
 }
@@ -76,7 +110,64 @@ void ReturnedRows::start_matching() {
   hash_retained_batches();
   unmatched_counts_.clear();
   has_early_new_row_ = false;
-  for (const Fingerprint& fingerprint : fingerprints_) ++unmatched_counts_[fingerprint];
+  if (!file_) {
+    for (const Fingerprint& fingerprint : fingerprints_) ++unmatched_counts_[fingerprint];
+    return;
+  }
+  write_fingerprints(*file_, fingerprints_);
+  fingerprints_.clear();
+  unmatched_file_row_count_ = file_row_count_ = row_count_;
+  unmatched_file_.reset();
+  deferred_rows_.reset();
+  deferred_row_count_ = 0;
+  deferred_counts_.clear();
+}
+
+void ReturnedRows::match_rows(const Batch& rows, RowConsumer consume) {
+  if (!file_) return consume(remove_matching_rows(rows));
+  if (!deferred_rows_) deferred_rows_ = SpillFile::create(spill_options_.directory);
+  deferred_rows_->write_batch(rows);
+  deferred_row_count_ += rows.row_count;
+  for (const Fingerprint& fingerprint : compute_fingerprints(rows)) ++deferred_counts_[fingerprint];
+  // A hash table takes about four times the space of its fingerprints, and a pass has two.
+  if (deferred_row_count_ >= std::max(max_row_count_ / 8, spill_options_.min_pass_row_count))
+    match_deferred_rows(consume);
+}
+
+void ReturnedRows::load_deferred_matches() {
+  SpillFile& source = unmatched_file_ ? *unmatched_file_ : *file_;
+  std::unique_ptr<SpillFile> remainder = SpillFile::create(spill_options_.directory);
+  std::vector<Fingerprint> unmatched;
+  source.rewind();
+  for (Batch batch; source.read_batch(batch);) {
+    spill_options_.check_for_interrupts();
+    for (Vector& column : batch.columns) column = flatten_vector(column);
+    for (uint32_t row = 0; row < batch.row_count; ++row) {
+      const Fingerprint fingerprint(batch.columns[0].get_values<int64_t>()[row],
+                                    batch.columns[1].get_values<int64_t>()[row]);
+      const auto entry = deferred_counts_.find(fingerprint);
+      if (entry == deferred_counts_.end() || entry->second == 0) {
+        unmatched.push_back(fingerprint);
+        continue;
+      }
+      --entry->second;
+      ++unmatched_counts_[fingerprint];
+      --unmatched_file_row_count_;
+    }
+    if (unmatched.size() >= kFingerprintsPerBatch)
+      write_fingerprints(*remainder, std::exchange(unmatched, {}));
+  }
+  write_fingerprints(*remainder, unmatched);
+  unmatched_file_ = std::move(remainder);
+  deferred_counts_.clear();
+}
+
+void ReturnedRows::match_deferred_rows(RowConsumer consume) {
+  if (!deferred_rows_) return;
+  load_deferred_matches();
+  deferred_row_count_ = 0;
+  const std::unique_ptr<SpillFile> rows = std::move(deferred_rows_);
+  for (Batch batch; rows->read_batch(batch);) consume(remove_matching_rows(batch));
 }
 
 Batch ReturnedRows::remove_matching_rows(const Batch& rows) {

@@ -9,10 +9,10 @@
 namespace mpp {
 namespace {
 
-TEST(ReturnedRowsTest, InterruptedAttemptsTogetherReturnEachRowOnce) {
+void check_interrupted_attempts(ReturnedRows& returned_rows, uint32_t seed) {
   constexpr uint32_t kRowCount = 3000;
   constexpr uint32_t kRowsPerBatch = 50;
-  std::mt19937 generator(1);
+  std::mt19937 generator(seed);
   std::vector<Value> numbers;
   std::vector<Value> strings;
   for (uint32_t row = 0; row < kRowCount; ++row) {
@@ -24,22 +24,44 @@ TEST(ReturnedRowsTest, InterruptedAttemptsTogetherReturnEachRowOnce) {
                        kRowCount};
   std::vector<uint32_t> order(kRowCount);
   std::iota(order.begin(), order.end(), 0);
-  ReturnedRows returned_rows(size_t{1} << 20);
   std::vector<Batch> result;
   for (const size_t returned_batch_count : {3U, 25U, kRowCount / kRowsPerBatch}) {
     std::ranges::shuffle(order, generator);
     returned_rows.start_matching();
     std::vector<Batch> new_batches;
+    const auto keep_rows = [&](const Batch& rows) { new_batches.push_back(rows); };
     for (uint32_t offset = 0; offset < kRowCount; offset += kRowsPerBatch) {
-      new_batches.push_back(returned_rows.remove_matching_rows(
-          select_rows(all_rows, std::span(order).subspan(offset, kRowsPerBatch))));
+      returned_rows.match_rows(
+          select_rows(all_rows, std::span(order).subspan(offset, kRowsPerBatch)), keep_rows);
     }
+    returned_rows.match_deferred_rows(keep_rows);
     ASSERT_FALSE(returned_rows.has_unmatched_rows());
     for (const Batch& batch : std::span(new_batches).first(returned_batch_count)) {
       returned_rows.add_rows(result.emplace_back(batch));
     }
   }
   EXPECT_EQ(format_sorted_rows(get_rows(result)), format_sorted_rows(get_rows({&all_rows, 1})));
+}
+
+TEST(ReturnedRowsTest, InterruptedAttemptsTogetherReturnEachRowOnce) {
+  ReturnedRows returned_rows(size_t{1} << 20);
+  check_interrupted_attempts(returned_rows, 1);
+}
+
+TEST(ReturnedRowsTest, RowsBeyondTheMemoryLimitAreMatchedInPasses) {
+  for (uint32_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    ReturnedRows returned_rows(seed * 300, {{{testing::TempDir()}, [] {}, 1 + seed * 37}});
+    check_interrupted_attempts(returned_rows, seed);
+    EXPECT_TRUE(returned_rows.is_complete());
+  }
+}
+
+TEST(ReturnedRowsTest, FailedWriteOnlyPreventsTheRepetition) {
+  ReturnedRows returned_rows(100, {{{testing::TempDir(), 1}, [] {}}});
+  for (int64_t value = 0; value < 10000; ++value)
+    returned_rows.add_rows({{make_constant_vector(TypeId::kInt64, value, 1)}, 1});
+  EXPECT_FALSE(returned_rows.is_complete());
 }
 
 TEST(ReturnedRowsTest, EqualValuesWithDifferentBitsDoNotMatch) {
