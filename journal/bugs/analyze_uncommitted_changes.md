@@ -1,9 +1,9 @@
-# ANALYZE omits some uncommitted changes from its row count (open)
+# ANALYZE omitted some uncommitted changes from its row count
 
 - **Found by:** Independent testing of 0.3.0.
-- **Symptom:** `reltuples` includes the rows that the transaction has deleted, and omits those that it inserted
-  before a rewrite of the table.
-- **Cause:** The count is the nodes' committed rows plus the net insertions in the cumulative statistics, if those are
-  positive. The rewrite case is not analyzed.
-- **Fix:** None yet.
-- **Test:** `test_analyze_counts_rows_after_uncommitted_changes` in `tests/ddl/test_table_ddl.py`, an expected failure.
+- **Symptom:** `reltuples` included the rows that the transaction had deleted, and omitted those that it had inserted
+  before a rewrite of the table, or without `track_counts`.
+- **Cause:** The count was the nodes' committed rows plus the net insertions in the cumulative statistics, if those were positive.
+- **Fix:** If the transaction has written, created or rewritten the table, `ANALYZE` counts the rows of its snapshot.
+- **Test:** `test_analyze_counts_rows_after_uncommitted_changes` in `tests/ddl/test_table_ddl.py`.
+- **Cost:** One scan without columns in such a transaction.

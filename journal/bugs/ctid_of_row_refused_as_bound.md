@@ -6,6 +6,6 @@
 
 **Cause.** An exclusive bound with the offset 1 counted as the start of a block.
 
-**Fix.** It does not if the bound comes from an outer row or a subquery. A literal still does.
+**Fix.** A comparison between the ctids of two rows needs no check.
 
 **Test.** `tests/queries/test_ctid_row_bounds.py`.

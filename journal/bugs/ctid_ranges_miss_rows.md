@@ -1,16 +1,28 @@
-# An extraction by ranges of ctid blocks misses most rows (open)
+# An extraction by ranges of ctid blocks missed most rows
 
 - **Found by:** The independent test of clients and connectors.
-- **Symptom:** Of 100,000 rows, 8,441 were below block `pg_relation_size / 8192 + 1`. An extraction or backfill that walks
+- **Symptom:** Of 100,000 rows, 8,441 were below block `pg_relation_size / 8192 + 1`. An extraction or backfill that walked
   the blocks up to that size skipped the others without an error.
 - **Cause:** A ctid has the shard id in its high bits, so each shard starts 262,144 blocks after the previous one.
-- **Fix:** A table scan fails with 0A000 if a filter ends a range at a block boundary at or after the table's size. Ranges
-  with an open end, and those that end at a row's ctid, keep working and have all rows.
-- **Still open:** A bound in a join condition, in `FILTER`, in `ANY` or in a row comparison, a test of the ctid's text, and an inclusive bound with an arbitrary offset,
-  such as `(n,291)`, are not recognized.
-- **Rejected:** Reporting a size that covers the ctids would make each shard 2 GB. Interleaving the shards makes ctids dense only
-  with a stride that depends on the shard map, so a resize would change the ctids of all tables, and row ids still outgrow
-  the size after updates. Refusing every range would break the clients that leave the last one open.
-- **Test:** `tests/queries/test_ctids.py`; `test_block_ranges_in_a_join_miss_no_row` is the expected failure.
-- **Cost:** One request for the table's size in each scan with such a bound. A client that walks the blocks up to `max(ctid)`
-  is refused too.
+- **Fix:** The planner follows each ctid of a distributed table through the statement, and accepts only the conditions that do not
+  depend on the size: equality, comparisons between rows, lower bounds, hashes and remainders. Each upper bound of the ctid or its
+  block number passes through `mpp.check_ctid_bound`, which raises 0A000 for a bound at or after the size, unless it is the ctid of a row.
+  Any other condition raises 0A000 during planning. The size is the one that the client has read, since the table may
+  have grown. `pg_relation_size(table, 'main')` reported one page, and now reports the table's size.
+- **First attempt:** A check of each scan's filters for known bad comparisons. It missed joins, `FILTER`, `ANY`, rows, text, and offsets such as
+  `(n,291)`: 20 of the 28 forms in the test.
+- **Rejected:**
+
+  | Option | Reason |
+  |---|---|
+  | Report a size that covers the ctids | Each shard would count as 2 GB, and a client would scan the table once for each empty range |
+  | Interleave the shards | The ctids are dense only with a stride that depends on the shard map, and row ids outgrow the size after updates. A heap's 291 offsets need 28 bytes per row, more than most rows take |
+  | Compare each row as if it were in block 0 | Every walk would be complete, but a row would pass `ctid < '(1,0)'` and show a higher ctid |
+  | Refuse every closed range | Clients that leave the last range open have all rows today |
+
+- **Not detectable:** A statement cannot show that its range is a client's last one, so these still miss rows: a client that tests the ctids
+  itself, copies them into a table first, or sends a list of invented ctids; and a bound below the size, if the table has grown, another session
+  has read the size again, and the range comes from a session that has not read it.
+- **Test:** `tests/queries/test_ctids.py`.
+- **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's
+  function of it, is refused even if it would be complete. A SQL set function that mentions `ctid` is not inlined.

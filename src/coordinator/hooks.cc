@@ -17,6 +17,7 @@
 #include "coordinator/access/statement_snapshot.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/logical_decoding.h"
+#include "coordinator/catalog/reported_sizes.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/coordinator.h"
@@ -51,6 +52,7 @@
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/change_expansion.h"
+#include "coordinator/query/planning/ctid_conditions.h"
 #include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
@@ -113,7 +115,7 @@ bool needs_function_hook(Oid function_oid) {
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
-         is_page_function(function_oid);
+         is_page_function(function_oid) || may_read_ctid(function_oid);
 }
 
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
@@ -133,6 +135,7 @@ PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor
                                 ParamListInfo parameters) {
   redirect_size_functions(as_node(query));
   query = simplify_concurrent_refresh(query);
+  guard_ctid_conditions(query);
   const Oid change_function_oid = expand_change_calls(query);
   const ViewDependencies views = expand_incremental_views(query);
   check_past_groupings(query);
@@ -416,6 +419,7 @@ void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_
 void initialize_statements() {
   initialize_queries();
   initialize_modifications();
+  initialize_reported_sizes();
   define_copy_settings();
   define_time_travel_settings();
   register_placement_label_provider();

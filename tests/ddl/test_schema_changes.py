@@ -268,7 +268,27 @@ def test_wider_key_keeps_the_storage_of_partitions(oracle, connection):
     oracle.assert_same_error("ALTER TABLE events ALTER code TYPE bigint, ADD PRIMARY KEY (id, day)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NOT NULL is validated first")
 def test_new_primary_key_reports_a_duplicate_before_a_null(oracle):
     oracle.execute("CREATE TABLE t AS SELECT * FROM (VALUES (1), (1), (NULL)) AS keys (id)")
     oracle.assert_same_error("ALTER TABLE t ADD PRIMARY KEY (id)")
+
+
+@pytest.mark.parametrize("last_id", [1, 20001], ids=["duplicate", "distinct"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ADD PRIMARY KEY (id, part)",
+        "ADD CHECK (id < 5), ADD UNIQUE (part, id) INCLUDE (note)",
+        "ALTER id SET NOT NULL, ADD UNIQUE NULLS NOT DISTINCT (id, part)",
+    ],
+)
+def test_new_key_is_validated_before_the_constraints_of_all_partitions(oracle, change, last_id):
+    oracle.execute(
+        f"""CREATE TABLE t (note text, id int, part int) PARTITION BY LIST (part);
+        CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1);
+        CREATE TABLE t_2 PARTITION OF t FOR VALUES IN (2);
+        INSERT INTO t SELECT 'a', id, 2 FROM generate_series(1, 20000) id;
+        INSERT INTO t VALUES ('b', {last_id}, 2), ('c', NULL, 1);
+        SET maintenance_work_mem = '64kB'"""
+    )
+    oracle.assert_same_error(f"ALTER TABLE t {change}")

@@ -270,22 +270,27 @@ def test_analyze_counts_the_rows_of_its_transaction(connection):
         assert connection.execute(query).fetchone() == (50000,)
 
 
-OMITS_UNCOMMITTED_CHANGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the row count omits the uncommitted change"
-)
-
-
 @pytest.mark.parametrize(
     "changes",
     [
         "INSERT INTO t TABLE t; SAVEPOINT s; TRUNCATE t;"
         " INSERT INTO t SELECT generate_series(1, 10000)",
-        pytest.param("DELETE FROM t WHERE a > 10000", marks=OMITS_UNCOMMITTED_CHANGE),
-        pytest.param(
-            "INSERT INTO t TABLE t; ALTER TABLE t ALTER a TYPE text", marks=OMITS_UNCOMMITTED_CHANGE
-        ),
+        "DELETE FROM t WHERE a > 10000",
+        "INSERT INTO t TABLE t; ALTER TABLE t ALTER a TYPE text",
+        "DELETE FROM t WHERE ctid IN (SELECT ctid FROM t LIMIT 5)",
+        "ALTER TABLE t ADD PRIMARY KEY (a)",
+        "SET LOCAL track_counts = off; INSERT INTO t TABLE t",
+        "ALTER TABLE t SET (mpp.replicated); DELETE FROM t WHERE a > 100",
     ],
-    ids=["truncate_in_savepoint", "delete", "rewrite"],
+    ids=[
+        "truncate_in_savepoint",
+        "delete",
+        "rewrite",
+        "row_path",
+        "key",
+        "no_counts",
+        "replicated",
+    ],
 )
 def test_analyze_counts_rows_after_uncommitted_changes(connection, changes):
     connection.execute("CREATE TABLE t AS SELECT generate_series(1, 20000) AS a")

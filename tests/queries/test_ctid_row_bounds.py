@@ -15,9 +15,8 @@ def test_ctid_of_a_row_is_a_valid_exclusive_bound(connection, query, offset):
     connection.execute(
         "CREATE TABLE events WITH (mpp.replicated) AS SELECT generate_series(1, 40000) AS id"
     )
-    ids = [row[0] for row in connection.execute("SELECT id FROM events ORDER BY ctid")]
-    (row_id,) = connection.execute(
-        f"SELECT max(id) FROM events WHERE ctid::text LIKE '%,{offset})'"
-    ).fetchone()
+    rows = connection.execute("SELECT id, ctid FROM events ORDER BY ctid").fetchall()
+    ids = [row_id for row_id, _ in rows]
+    row_id = max(row_id for row_id, ctid in rows if ctid.endswith(f",{offset})"))
     expected = ids.index(row_id) if query == QUERIES[0] else 0
     assert connection.execute(query.format(row_id)).fetchone() == (expected,)

@@ -4,6 +4,7 @@
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/evaluation_error.h"
+#include "coordinator/write/row_slot.h"
 #include "planner/expression_constructors.h"
 #include "postgres/postgres_objects.h"
 
@@ -12,14 +13,17 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/tableam.h"
 #include "access/xact.h"
+#include "catalog/index.h"
 #include "catalog/partition.h"
 #include "catalog/pg_constraint.h"
+#include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/partcache.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
+#include "utils/tuplesort.h"
 }
 
 namespace mpp {
@@ -116,6 +120,52 @@ std::unique_ptr<DistributedQuery> start_filtered_scan(QueryPlan plan, ScanOperat
   return DistributedQuery::start(std::make_shared<QueryPlan>(std::move(plan)), snapshot);
 }
 
+// Sorts the keys as the build of a B-tree does, which fails at two equal ones.
+void sort_unique_keys(Relation index) {
+  const OpenRelation table(index->rd_index->indrelid, NoLock);
+  const std::span<const int16> numbers(&index->rd_index->indkey.values[0],
+                                       index->rd_index->indnatts);
+  std::vector<ColumnSchema> columns = describe_table(table.get())->schema.columns;
+  std::erase_if(columns, [&](const ColumnSchema& column) {
+    return std::ranges::count(numbers, column.column_number) == 0;
+  });
+  const RowConverter converter(columns);
+  columns.push_back({.column_number = kRowLocatorColumn});
+  const LatestSnapshot snapshot;
+  auto scan = DistributedQuery::start_table_scan(table.get(), snapshot.get(), std::move(columns));
+  // After an error, the statement's memory context and resource owner release these.
+  MemoryContext row_context = make_memory_context(CurrentMemoryContext);
+  IndexInfo* index_info = call_postgres([&] { return BuildIndexInfo(index); });
+  TupleTableSlot* slot = call_postgres(
+      [&] { return MakeSingleTupleTableSlot(RelationGetDescr(table.get()), &TTSOpsVirtual); });
+  Tuplesortstate* sort = call_postgres([&] {
+    return tuplesort_begin_index_btree(table.get(), index, true, index_info->ii_NullsNotDistinct,
+                                       maintenance_work_mem, nullptr, TUPLESORT_NONE);
+  });
+  for (Batch batch; scan->fetch_batch(batch); MemoryContextReset(row_context)) {
+    const MemoryContextScope scope(row_context);
+    for (uint32_t row = 0; row < batch.row_count; ++row) {
+      converter.store_row(batch, row, slot);
+      ItemPointerData ctid =
+          make_item_pointer(std::get<int64_t>(batch.columns.back().get_value(row)));
+      call_postgres([&] {
+        Datum values[INDEX_MAX_KEYS];
+        bool nulls[INDEX_MAX_KEYS];
+        FormIndexDatum(index_info, slot, nullptr, values, nulls);
+        tuplesort_putindextuplevalues(sort, index, &ctid, values, nulls);
+      });
+    }
+  }
+  call_postgres([&] {
+    tuplesort_performsort(sort);
+    // A sort that has spilled compares the keys of different runs in its final merge.
+    while (tuplesort_getindextuple(sort, true) != nullptr) CHECK_FOR_INTERRUPTS();
+    tuplesort_end(sort);
+    ExecDropSingleTupleTableSlot(slot);
+    MemoryContextDelete(row_context);
+  });
+}
+
 }  // namespace
 
 ValidationScope exchange_validation_scope(ValidationScope scope) {
@@ -166,6 +216,11 @@ std::optional<std::unique_ptr<DistributedQuery>> start_violation_scan(
     return std::nullopt;
   }
   return start_scan(column_ids);
+}
+
+void report_earlier_duplicates() {
+  for (const Oid index_oid : current_scope.take_unchecked_keys())
+    sort_unique_keys(OpenRelation(index_oid).get());
 }
 
 }  // namespace mpp

@@ -18,6 +18,9 @@ struct ValidationScope {
   // The memory context in which ALTER TABLE started, or null for another statement.
   MemoryContext statement_context = nullptr;
   bool includes_partition_bounds = false;
+  // Returns the indexes that the statement has built, and whose keys its final rewrite will check.
+  // Returns each index once.
+  std::vector<Oid> (*take_unchecked_keys)() = nullptr;
 };
 
 // Returns the previous scope. Does not throw.
@@ -32,5 +35,9 @@ bool is_validation_scan(const TableScanDescData& scan, MemoryContext scan_contex
 // if PostgreSQL must check every row. `columns` must start with those of the table's schema.
 std::optional<std::unique_ptr<DistributedQuery>> start_violation_scan(
     Relation relation, Snapshot snapshot, const std::vector<ColumnSchema>& columns);
+
+// PostgreSQL builds a statement's unique indexes before that scan. Called before the scan returns a
+// row that may be a violation, this raises the error of their first duplicate key, if any.
+void report_earlier_duplicates();
 
 }  // namespace mpp

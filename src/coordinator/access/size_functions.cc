@@ -1,6 +1,9 @@
 #include "coordinator/access/size_functions.h"
 
+#include <array>
+
 #include "coordinator/catalog/extension.h"
+#include "coordinator/catalog/reported_sizes.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/view_rows.h"
@@ -15,6 +18,7 @@ extern "C" {
 #include "catalog/pg_namespace_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
+#include "common/relpath.h"
 #include "nodes/nodeFuncs.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
@@ -37,13 +41,10 @@ std::shared_ptr<const TableDescriptor> find_table(Oid relation_oid) {
   return table;
 }
 
-// Returns no entry if the relation is not a distributed table.
-std::map<NodeIndex, StorageSize> measure_on_nodes(Oid relation_oid) {
-  const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
-  if (!table) return {};
-  return measure_node_sizes(*table, table->placement == Placement::kReplicated
-                                        ? ReplicaSelection::kAll
-                                        : ReplicaSelection::kOnePerShard);
+std::map<NodeIndex, StorageSize> measure_on_nodes(const TableDescriptor& table) {
+  return measure_node_sizes(table, table.placement == Placement::kReplicated
+                                       ? ReplicaSelection::kAll
+                                       : ReplicaSelection::kOnePerShard);
 }
 
 // A hash of its key selects a row's node, so the figures per node reveal more about the data than
@@ -57,7 +58,9 @@ bool can_see_node_figures(Oid relation_oid) {
 
 void write_node_sizes(RowWriter write_row, Oid relation_oid) {
   if (!can_see_node_figures(relation_oid)) return;
-  for (const auto& [node_index, size] : measure_on_nodes(relation_oid)) {
+  const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
+  if (!table) return;
+  for (const auto& [node_index, size] : measure_on_nodes(*table)) {
     write_row({make_node_name(node_index), UInt64GetDatum(size.row_count),
                UInt64GetDatum(size.byte_count), UInt64GetDatum(size.segment_count),
                UInt64GetDatum(size.dead_row_count)});
@@ -86,11 +89,17 @@ Datum get_size(FunctionCallInfo call, Oid original_oid, PGFunction get_local_siz
   const AclResult result =
       object_aclcheck(ProcedureRelationId, original_oid, GetUserId(), ACL_EXECUTE);
   if (result != ACLCHECK_OK) aclcheck_error(result, OBJECT_FUNCTION, get_func_name(original_oid));
-  const int64 byte_count = call_cpp([&] {
-    const auto sizes = measure_on_nodes(DatumGetObjectId(call->args[0].value));
-    int64 total = sizes.empty() ? -1 : 0;
-    for (const auto& [node_index, size] : sizes) total += static_cast<int64>(size.byte_count);
-    return total;
+  if (call->nargs == 2 &&
+      forkname_to_number(TextDatumGetCString(call->args[1].value)) != MAIN_FORKNUM)
+    return get_local_size(call);
+  const int64 byte_count = call_cpp([&]() -> int64 {
+    const std::shared_ptr<const TableDescriptor> table =
+        find_table(DatumGetObjectId(call->args[0].value));
+    if (!table) return -1;
+    uint64_t total = 0;
+    for (const auto& [node_index, size] : measure_on_nodes(*table)) total += size.byte_count;
+    note_reported_size(table->schema.storage_id, total);
+    return static_cast<int64>(total);
   });
   return byte_count >= 0 ? Int64GetDatum(byte_count) : get_local_size(call);
 }
@@ -106,18 +115,19 @@ Datum get_main_fork_size(FunctionCallInfo call) {
 }
 
 bool is_size_function(Oid function_oid) {
-  return function_oid == F_PG_RELATION_SIZE_REGCLASS || function_oid == F_PG_TABLE_SIZE ||
+  return function_oid == F_PG_RELATION_SIZE_REGCLASS ||
+         function_oid == F_PG_RELATION_SIZE_REGCLASS_TEXT || function_oid == F_PG_TABLE_SIZE ||
          function_oid == F_PG_TOTAL_RELATION_SIZE;
 }
 
 // Returns InvalidOid if the extension has no version of the function.
 Oid find_replacement(Oid function_oid) {
   if (!is_size_function(function_oid)) return InvalidOid;
-  const Oid argument_type = REGCLASSOID;
-  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid,
-                         CStringGetDatum(get_func_name(function_oid)),
-                         PointerGetDatum(buildoidvector(&argument_type, 1)),
-                         ObjectIdGetDatum(find_extension_schema()));
+  const std::array<Oid, 2> argument_types = {REGCLASSOID, TEXTOID};
+  return GetSysCacheOid3(
+      PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(get_func_name(function_oid)),
+      PointerGetDatum(buildoidvector(argument_types.data(), get_func_nargs(function_oid))),
+      ObjectIdGetDatum(find_extension_schema()));
 }
 
 bool replace_size_functions(Node* node, void* context) {
@@ -147,8 +157,9 @@ bool qualify_size_functions(Node* node, void* context) {
     auto* call = castNode(FuncCall, node);
     char* name = strVal(llast(call->funcname));
     FuncCandidateList candidate =
-        std::string_view(name).ends_with("_size") && list_length(call->args) == 1
-            ? FuncnameGetCandidates(call->funcname, 1, NIL, true, true, false, true)
+        std::string_view(name).ends_with("_size")
+            ? FuncnameGetCandidates(call->funcname, list_length(call->args), NIL, true, true, false,
+                                    true)
             : nullptr;
     if (candidate != nullptr && candidate->next == nullptr &&
         OidIsValid(find_replacement(candidate->oid)) && can_store_size_functions()) {
@@ -255,6 +266,8 @@ bool may_call_size_function(Oid function_oid) {
 extern "C" {
 PG_FUNCTION_INFO_V1(mpp_relation_size);
 Datum mpp_relation_size(FunctionCallInfo call) {
+  if (call->nargs == 2)
+    return mpp::get_size(call, F_PG_RELATION_SIZE_REGCLASS_TEXT, pg_relation_size);
   return mpp::get_size(call, F_PG_RELATION_SIZE_REGCLASS, mpp::get_main_fork_size);
 }
 

@@ -126,8 +126,8 @@ class TableScan {
     });
     if (sampled_block_count == 0) return false;
     const TableSize size = get_transaction_writes().last_table_size;
-    table_row_count_ = static_cast<double>(size.row_count +
-                                           std::max<int64_t>(count_uncommitted_rows(relation_), 0));
+    table_row_count_ =
+        static_cast<double>(may_have_own_changes(relation_) ? count_rows() : size.row_count);
     // PostgreSQL requests one block per sampled row, but no more than the table has. For a table
     // with few blocks, the size of the sample is therefore derived from the statistics target.
     const double sample_row_count =
@@ -153,6 +153,14 @@ class TableScan {
   }
 
  private:
+  // The size that the nodes report has only committed changes.
+  [[nodiscard]] uint64_t count_rows() const {
+    const auto query = DistributedQuery::start_table_scan(relation_, snapshot_, {});
+    uint64_t row_count = 0;
+    for (Batch batch; query->fetch_batch(batch);) row_count += batch.row_count;
+    return row_count;
+  }
+
   void store_row(uint32_t row_index, TupleTableSlot* slot) {
     MemoryContextReset(row_context_);
     const MemoryContextScope scope(row_context_);
@@ -195,7 +203,9 @@ class TableScan {
     converter_.emplace(columns);
     columns.push_back({.column_number = is_change_scan() ? kChangeSignColumn : kRowLocatorColumn});
     if (is_validation_scan(handle_.base, handle_.context->parent, tuple_descriptor)) {
-      if (auto violations = start_violation_scan(relation_, snapshot_, columns)) {
+      auto violations = start_violation_scan(relation_, snapshot_, columns);
+      if (!violations || *violations != nullptr) report_earlier_duplicates();
+      if (violations) {
         query_ = std::move(*violations);
         return;
       }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/access/table_storage.h"
+#include "coordinator/catalog/checked_indexes.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
@@ -29,6 +30,7 @@ extern "C" {
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
 #include "mb/pg_wchar.h"
+#include "storage/bufmgr.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/inval.h"
@@ -216,6 +218,23 @@ void DdlStatement::inspect_new_index(Oid index_oid) {
             errhint("Use mpp.order_by to let scans skip rows by a column, or CREATE INDEX ... "
                     "USING mpp_copy for a copy that is distributed and sorted by it."));
   });
+}
+
+std::vector<Oid> DdlStatement::take_unchecked_keys() {
+  std::vector<Oid> key_oids;
+  while (taken_index_count_ < new_index_oids_.size()) {
+    const Oid index_oid = new_index_oids_[taken_index_count_++];
+    const Oid table_oid = call_postgres([&] { return IndexGetRelation(index_oid, true); });
+    if (!may_be_distributed(table_oid, false)) continue;
+    const OpenRelation index(index_oid, AccessShareLock);
+    // The index of a table that PostgreSQL has yet to rewrite has no page.
+    if (check_index_definition(OpenRelation(table_oid, AccessShareLock).get(), index.get()) &&
+        !is_checked_index(index->rd_indextuple) &&
+        call_postgres([&] { return RelationGetNumberOfBlocks(index.get()); }) > 0) {
+      key_oids.push_back(index_oid);
+    }
+  }
+  return key_oids;
 }
 
 // ADD CONSTRAINT ... USING INDEX can make an existing index deferrable.

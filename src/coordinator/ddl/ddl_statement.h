@@ -33,6 +33,8 @@ class DdlStatement {
   void note_created_relation(Oid relation_oid);
   void note_altered_column(Oid relation_oid);
   void note_attached_partition(Oid table_oid) { table_changes_.try_emplace(table_oid); }
+  // See ValidationScope.
+  std::vector<Oid> take_unchecked_keys();
   void finish();
 
  private:
@@ -66,6 +68,7 @@ class DdlStatement {
 
   std::optional<ExpectedTable> expected_table_;
   std::vector<Oid> new_index_oids_;
+  size_t taken_index_count_ = 0;
   // The objects that were created or altered, by system catalog.
   std::map<Oid, std::set<Oid>> changed_objects_;
   std::map<Oid, TableChange> table_changes_;

@@ -214,7 +214,11 @@ PlacementOptions prepare_statement(Node* statement) {
 
 ValidationScope choose_validation_scope(Node* statement) {
   if (!IsA(statement, AlterTableStmt)) return {};
-  ValidationScope scope{.statement_context = CurrentMemoryContext};
+  ValidationScope scope{.statement_context = CurrentMemoryContext, .take_unchecked_keys = [] {
+                          DdlStatement* current = get_current_statement();
+                          return current != nullptr ? current->take_unchecked_keys()
+                                                    : std::vector<Oid>();
+                        }};
   foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds)
       scope.includes_partition_bounds |= command->subtype == AT_AttachPartition;
   return scope;

@@ -63,6 +63,13 @@ struct TransactionWrites {
 TransactionWrites& get_transaction_writes();
 inline WriteBuffers& get_write_buffers() { return get_transaction_writes().buffers; }
 
+// Returns whether the transaction has written, created or rewritten the table. Does not throw.
+inline bool may_have_own_changes(Relation table) {
+  return table->rd_createSubid != InvalidSubTransactionId ||
+         table->rd_firstRelfilelocatorSubid != InvalidSubTransactionId ||
+         get_transaction_writes().written_table_oids.contains(table->rd_id);
+}
+
 // Called before a statement that may change the definition of a table, or start a savepoint.
 // Throws Error or PostgresError.
 void prepare_for_utility_statement(const Node* statement);

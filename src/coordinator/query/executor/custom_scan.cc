@@ -1,6 +1,5 @@
 // The executor callbacks of both CustomScans. C-style code.
 
-#include "coordinator/query/executor/ctid_bounds.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/explain.h"
 #include "coordinator/query/scan_plan.h"
@@ -23,8 +22,6 @@ struct ScanNodeState {
   ExprState* recheck_filter;
   // The relcache references make PostgreSQL refuse to drop or rewrite a table that a cursor reads.
   List* open_relations;
-  // False until the first fetch after the start or a rescan.
-  bool is_running;
 };
 
 ScanNodeState& get_state(void* node) { return *as<ScanNodeState>(node); }
@@ -70,8 +67,6 @@ void begin_scan(CustomScanState* node, EState* executor, int flags) {
 
 TupleTableSlot* fetch_row(ScanState* node) {
   call_cpp([&] {
-    if (!std::exchange(get_state(node).is_running, true) && node->ss_currentRelation != nullptr)
-      check_ctid_bounds(*node);
     EngineScan& scan = *get_state(node).engine_scan;
     scan.fetch_row(node->ss_ScanTupleSlot);
     scan.check_settings(!TTS_EMPTY(node->ss_ScanTupleSlot));
@@ -97,7 +92,6 @@ void rescan(CustomScanState* node) {
     });
   });
   call_cpp([&] { get_state(node).engine_scan->restart(have_parameters_changed); });
-  get_state(node).is_running = false;
   ExecScanReScan(&node->ss);
 }
 
