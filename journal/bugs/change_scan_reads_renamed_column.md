@@ -8,8 +8,8 @@
 leaves equal.
 
 **Fix.** The planner also compares the name in the type cache before its lock with the name after it. Since an earlier lock may have waited
-instead, it also checks whether the rename's trace is newer than the snapshot. Either raises 40001. [One case is
-open](open_transaction_scans_renamed_column.md).
+instead, it also checks whether the rename's trace is newer than the snapshot. Either raises 40001. See also
+[open_transaction_scans_renamed_column](open_transaction_scans_renamed_column.md).
 
 **Test.** `tests/queries/test_change_scan_types.py`: `scan_that_waits_for_a_rename_fails`,
 `scan_that_waits_for_the_rename_of_another_column_succeeds`.

@@ -53,6 +53,7 @@
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/change_expansion.h"
 #include "coordinator/query/planning/ctid_conditions.h"
+#include "coordinator/query/planning/late_renames.h"
 #include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
@@ -347,6 +348,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                         receiver, completion},
                        run_adapted_utility);
   });
+  forget_late_renames();
   if (may_write_foreign_table) precede_foreign_commits(handle_early_pre_commit);
 }
 
@@ -361,7 +363,12 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
     note_random_seed(object_oid);
     prevent_past_writes();
   }
-  if (access == OAT_NAMESPACE_SEARCH) await_replay_before_lookup();
+  if (access == OAT_NAMESPACE_SEARCH) {
+    await_replay_before_lookup();
+    // The computation of the search path does not ask for errors, and would lose an invalidation.
+    if (as<ObjectAccessNamespaceSearch>(argument)->ereport_on_violation)
+      refresh_caches_for_lookup(object_oid);
+  }
   check_internal_access(access, object_oid);
   note_object_access(access, class_oid, object_oid, column_number);
   if (class_oid != RelationRelationId || column_number != 0) return;
@@ -394,6 +401,7 @@ void process_transaction_event(XactEvent event) {
       unregister_transaction_snapshots();
       reset_replay_wait();
       reset_time_travel();
+      reset_late_renames();
       reset_partition_reads();
       signal_transaction_end(event == XACT_EVENT_COMMIT);
   }
@@ -420,6 +428,7 @@ void initialize_statements() {
   initialize_queries();
   initialize_modifications();
   initialize_reported_sizes();
+  initialize_late_renames();
   define_copy_settings();
   define_time_travel_settings();
   register_placement_label_provider();

@@ -109,22 +109,52 @@ def test_scan_that_waits_for_the_rename_of_another_column_succeeds(connection, c
     assert execution.result(60).fetchall() == [(100,)]
 
 
-@pytest.mark.parametrize(
-    "condition",
-    [
-        "true",
-        pytest.param(
-            "EXISTS (TABLE ledger)",
-            marks=pytest.mark.xfail(strict=True, reason="the parser's lock discards the old name"),
-        ),
-    ],
-)
+def begin_before_migration(connection, reader, query, first_statement="SELECT"):
+    for _ in range(2):
+        reader.execute(query)
+    reader.execute(f"BEGIN; {first_statement}")
+    connection.execute(MIGRATION)
+
+
+@pytest.mark.parametrize("condition", ["true", "EXISTS (TABLE ledger)"])
 def test_open_transaction_reads_no_renamed_column(connection, connect, condition):
     reader = connect()
     query = f"SELECT sum((data).amount) FROM {CHANGES} WHERE {condition}"
-    for _ in range(2):
-        reader.execute(query)
-    reader.execute("BEGIN")
-    connection.execute(MIGRATION)
+    begin_before_migration(connection, reader, query)
+    assert reader.execute(query).fetchall() == [(10000,)]
+
+
+def test_open_transaction_reads_a_column_by_its_new_name(connection, connect):
+    reader = connect()
+    query = "SELECT sum((data).{}) FROM " + CHANGES
+    begin_before_migration(connection, reader, query.format("amount"))
+    assert reader.execute(query.format("old_amount")).fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "get_changes(NULL::ledger, 'base')",
+        "get_changes(NULL::ledger, 'base') WHERE (data).amount > 0 AND EXISTS (TABLE mpp.tables)",
+        "changes",
+    ],
+)
+def test_field_that_precedes_every_refresh_of_the_caches(connection, connect, source, is_prepared):
+    reader = connect()
+    reader.execute("SELECT set_config('search_path', current_schema() || ', mpp', false)")
+    query = f"SELECT sum((data).amount), (SELECT count(*) FROM ledger) FROM {source}"
+    # PREPARE locks the view, but not the table.
+    begin_before_migration(connection, reader, query, "PREPARE first AS SELECT FROM changes")
     with suppress(errors.SerializationFailure):
-        assert reader.execute(query).fetchall() == [(10000,)]
+        assert reader.execute(query, prepare=is_prepared).fetchall() == [(10000, 1)]
+    reader.execute("ROLLBACK")
+    assert reader.execute(query).fetchall() == [(10000, 1)]
+
+
+def test_scan_after_a_lock_that_received_the_rename_succeeds(connection, connect):
+    reader = connect()
+    begin_before_migration(connection, reader, "SELECT (data).amount FROM changes")
+    results = reader.execute("LOCK TABLE ledger; SELECT sum((data).old_amount) FROM changes")
+    assert results.nextset()
+    assert results.fetchall() == [(0,)]

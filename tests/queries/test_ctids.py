@@ -218,7 +218,8 @@ def test_uses_that_do_not_depend_on_the_size_have_the_results_of_postgres(oracle
         f"SELECT count(*) FROM events WHERE {BLOCK} >= 0 AND (ctid > '(0,0)' OR id = 1)",
         "SELECT count(*) FROM events, generate_series(1, 2) n WHERE ctid <> '(0,0)'",
         """SELECT count(*) FROM events JOIN pages USING (id)
-            WHERE events.ctid IS NOT NULL AND pages.ctid < '(1,0)' AND pages.ctid::text LIKE '(0%'""",
+            WHERE events.ctid IS NOT NULL AND pages.ctid < '(1,0)'
+                AND pages.ctid::text LIKE '(0%'""",
         """WITH RECURSIVE chain (address) AS (SELECT (SELECT min(ctid) FROM events) UNION ALL
             SELECT (SELECT min(ctid) FROM events WHERE ctid > address) FROM chain
             WHERE address IS NOT NULL) SELECT count(*) FROM chain""",

@@ -2,9 +2,12 @@
 
 #include <absl/base/no_destructor.h>
 
+#include "coordinator/catalog/extension.h"
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/planning/field_extraction.h"
+#include "coordinator/query/planning/late_renames.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
@@ -12,6 +15,7 @@ extern "C" {
 #include "access/sysattr.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_collation_d.h"
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
@@ -259,15 +263,30 @@ Oid find_change_function() {
 
 Oid get_row_type(const FieldSelect& field) { return exprType(as_node(field.arg)); }
 
+struct ParsedStatement {
+  bool has_call = false;
+  bool has_view = false;
+  List* fields = NIL;
+};
+
 // The row of a selected field may come from a call in a view, which the rewriter has yet to expand.
 bool track_calls(Node* node, void* context) {
   if (node == nullptr) return false;
-  if (IsA(node, Query))
+  auto& statement = *as<ParsedStatement>(context);
+  if (IsA(node, Query)) {
+    foreach_node(RangeTblEntry, entry, as<Query>(node)->rtable) {
+      statement.has_view |= entry->relkind == RELKIND_VIEW;
+    }
     return query_tree_walker_impl(as<Query>(node), track_calls, context, QTW_IGNORE_JOINALIASES);
-  if (const List* arguments = find_call_arguments(node))
+  }
+  if (const List* arguments = find_call_arguments(node)) {
     track_row_type(exprType(as_node(linitial(arguments))), as<FuncExpr>(node)->funcid);
-  if (IsA(node, FieldSelect))
+    statement.has_call = true;
+  }
+  if (IsA(node, FieldSelect)) {
     track_row_type(get_row_type(*as<FieldSelect>(node)), find_change_function());
+    statement.fields = lappend(statement.fields, node);
+  }
   return expression_tree_walker_impl(node, track_calls, context);
 }
 
@@ -280,11 +299,9 @@ struct LockedRowTypes {
 // Returns whether another transaction has updated the column's catalog row after the active
 // snapshot.
 bool is_updated_after_snapshot(Oid table_oid, AttrNumber number) {
-  HeapTuple row = SearchSysCacheCopyAttNum(table_oid, number);
-  if (row == nullptr || !ActiveSnapshotSet()) return false;
-  const TransactionId xid = HeapTupleHeaderGetXmin(row->t_data);
-  return (row->t_data->t_infomask & HEAP_UPDATED) != 0 &&
-         !TransactionIdIsCurrentTransactionId(xid) && XidInMVCCSnapshot(xid, GetActiveSnapshot());
+  const TransactionId xid = find_column_updater(table_oid, number);
+  return xid != InvalidTransactionId && ActiveSnapshotSet() &&
+         XidInMVCCSnapshot(xid, GetActiveSnapshot());
 }
 
 // The type cache no longer has the parsed name if an earlier lock has waited for the rename.
@@ -324,6 +341,16 @@ bool has_outdated_field(Node* node, void* context) {
   return expression_tree_walker_impl(node, has_outdated_field, context);
 }
 
+void report_concurrent_ddl() {
+  invalidate_calls();
+  ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+          errmsg("could not serialize access due to concurrent DDL on the row_type of "
+                 "mpp.get_changes"),
+          errdetail("The table or a selected column was dropped or altered after the statement "
+                    "was parsed."),
+          errhint("Retry the transaction."));
+}
+
 // The parser resolves NULL::table_name and its fields without a lock on the table. A scan with a
 // stale field would read the column's values as another type, or read another column.
 void lock_row_types(Query* statement, const ChangeCalls& calls) {
@@ -342,21 +369,26 @@ void lock_row_types(Query* statement, const ChangeCalls& calls) {
     }
     is_dropped |= !SearchSysCacheExists1(TYPEOID, ObjectIdGetDatum(type_oid));
   }
-  if (!is_dropped && !has_outdated_field(as_node(statement), &types)) return;
-  invalidate_calls();
-  ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-          errmsg("could not serialize access due to concurrent DDL on the row_type of "
-                 "mpp.get_changes"),
-          errdetail("The table or a selected column was dropped or altered after the statement "
-                    "was parsed."),
-          errhint("Retry the transaction."));
+  if (is_dropped || has_outdated_field(as_node(statement), &types)) report_concurrent_ddl();
 }
 
 }  // namespace
 
 void track_row_types(Query* statement) {
   if (statement->utilityStmt != nullptr) statement = UtilityContainsQuery(statement->utilityStmt);
-  track_calls(as_node(statement), nullptr);
+  ParsedStatement parsed;
+  track_calls(as_node(statement), &parsed);
+  if (parsed.fields == NIL || (!parsed.has_call && !parsed.has_view)) return;
+  const bool are_calls_qualified =
+      !parsed.has_view && !list_member_oid(fetch_search_path(false), find_extension_schema());
+  foreach_node(FieldSelect, field, parsed.fields) {
+    const Oid table_oid = get_typ_typrelid(get_row_type(*field));
+    if (call_cpp([&] { return may_be_distributed(table_oid, true); }) &&
+        lock_and_find_late_rename(table_oid, field->fieldnum, are_calls_qualified)) {
+      forget_late_renames();
+      report_concurrent_ddl();
+    }
+  }
 }
 
 Oid expand_change_calls(Query* statement) {

@@ -17,7 +17,8 @@ namespace mpp {
 Oid expand_change_calls(Query* statement);
 
 // Makes the plan cache repeat the parse analysis of `statement` after DDL on a table whose changes
-// it reads. PostgreSQL records no dependency on the table in NULL::table_name.
+// it reads. PostgreSQL records no dependency on the table in NULL::table_name. Raises 40001 if a
+// field may have been resolved by a former name. Called after parse analysis.
 void track_row_types(Query* statement);
 
 // Makes the plan cache discard `plan` when the role or the function changes.
