@@ -33,14 +33,28 @@ old disk while some node still has evidence against it.
 | The same, if the operator ends a drain after the copy | Violation, as in the second row |
 | All | Safe, 69,984 states |
 
-So a removed node cannot be left out, however long ago it was removed: the old disk cannot know that it has not returned. A drained node is left
-out unless it can be reached, because a lost node in the middle of the list stays drained for good, and would block every restart. A node that a later resize
-has added is unknown to the disk; if the configuration lists it, it is asked, and awaited for `mpp.peer_timeout`. In every run, a majority of nodes that had kept running was sufficient.
+So a removed node cannot be left out, however long ago it was removed: the old disk cannot know that it has not returned. In every run, a majority of nodes that had kept running was sufficient.
+
+## Drained and added nodes
+
+Both can lose a commit that a configured node still knows: copy the disks, add X or end its drain, commit, stop X, and roll back the others.
+`tests/transactions/test_rollback_beside_stopped_nodes.py` showed that on real servers. But a drained or removed node is normally stopped for good, and
+must block no restart. Only what has survived the rollback can tell these cases apart.
+
+| Evidence | Verdict |
+|---|---|
+| The configuration lists a node that the disk lacks | Awaited without a timeout, unless the layout shows that a shrink or a failed growth has replaced that list. A standby's machine keeps such a list |
+| The configuration has no `drained = true` for a node that the disk drains | Not used. The configuration from before the drain, which a standby's machine keeps, is the same |
+| `mppctl resize` stores the map's version beside the data directories | Chosen. A disk with a lower version is old, and awaits every node. An outdated file is only a weaker bound, so it blocks no restart |
+
+One case is left: X was drained on the old disk, or in a list that it had replaced; X stays down; and the server's machine has no record of the later resize, because
+its whole directory was rolled back or the resize ran on the other machine. Every disk and file that can be read then equals that of a cluster which
+has stopped X for good and lost power. A rule that waits here blocks each such restart. `test_rolled_back_machine_awaits_a_formerly_drained_node` is its expected failure.
 
 ## Cost
 
 After a restart of the whole cluster, one broken machine keeps it down until `mppctl start --force`, where 0.3.0 served after 5 s.
-`--force` first gives the running nodes 2 s to object.
+`--force` first gives the running nodes 2 s to object. A node that was appended to the configuration, but never started, counts as such a machine.
 
 ## What remains
 

@@ -6,7 +6,7 @@ Found by the independent test of the coordinator's state.
 
 **Cause.** The node had followed an epoch that the backup lacks, and a start awaited even a drained node once it had objected.
 
-**Fix.** The first start of a restored backup awaits no drained node outside the map. Later starts await it only while it can be reached.
+**Fix.** A restored cluster [has another id](added_node_rejects_restored_cluster.md), and ignores the objection of a node outside the map with the earlier one.
 
 **Test.** `tests/operations/test_restore_beside_drained_node.py`.
 

@@ -8,5 +8,9 @@ inline constexpr char kRestoredLayoutMarkerName[] = "mpp_restored_layout";
 // dispatcher has stored that list. Unlike an outdated setting, it may equal one from before a
 // resize. A standby keeps it only until it connects to its coordinator, which may have later edits.
 inline constexpr char kEditedNodesMarkerName[] = "mpp_edited_nodes";
+// Has the version of the shard map after the last resize that ran on this machine. It is in the
+// cluster's directory, and so outlasts a rollback of the data directory, which gets it at each
+// start.
+inline constexpr char kResizeMapVersionFileName[] = "resize_map_version";
 
 }  // namespace mpp

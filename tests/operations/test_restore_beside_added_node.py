@@ -2,14 +2,13 @@
 
 import shutil
 
+import psycopg
 import pytest
 
+from harness import wait_until
 from harness.accounts import create_accounts, run_in_background
+from harness.growth import add_nodes, start_nodes
 from harness.manual_hosts import ManualHosts
-
-OBJECTION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restored disk looks like an old copy"
-)
 
 
 def run_on_hosts(hosts, command, nodes, *arguments):
@@ -46,7 +45,7 @@ def restore_backup_from_before_growth(hosts, backup_directory, is_added_node_run
     return nodes
 
 
-@pytest.mark.parametrize("is_added_node_running", [False, pytest.param(True, marks=OBJECTION)])
+@pytest.mark.parametrize("is_added_node_running", [False, True])
 def test_restored_cluster_serves_after_a_restart(tmp_path, is_added_node_running):
     with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
         nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", is_added_node_running)
@@ -57,13 +56,33 @@ def test_restored_cluster_serves_after_a_restart(tmp_path, is_added_node_running
         assert hosts.fetch_balance() == 7
 
 
-def test_error_names_the_remedy(tmp_path):
+def test_restarted_standby_of_the_restored_cluster_reads_and_is_elected(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
         nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", True)
+        hosts.execute("CREATE TABLE notes USING heap AS SELECT 1")
+        hosts.wait_for_replay()
         for node in nodes:
-            hosts.run("stop", node)
-        assert "stop the node, and restart" in run_on_hosts(hosts, "start", nodes)[0].stderr
-        hosts.data_nodes[1].kill()
-        hosts.run("stop", hosts.coordinator)
-        run_on_hosts(hosts, "start", nodes)
+            node.kill()
+        start_nodes(hosts, nodes[1:])
+        rows = wait_until(
+            lambda: hosts.execute("TABLE notes", hosts.standby), ignored_errors=(psycopg.Error,)
+        )
+        assert rows == [(1,)]
+        hosts.promote()
         assert hosts.fetch_balance() == 7
+
+
+def test_node_that_was_added_after_the_restore_detects_a_rollback(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", False)
+        shutil.rmtree(hosts.data_nodes[1].data_directory.parent)
+        with hosts.standby.pause(), hosts.data_nodes[0].pause():
+            old_disks = [node.copy_disk() for node in nodes]
+        hosts.set_data_nodes(1)
+        add_nodes(hosts, 2)
+        hosts.execute("UPDATE accounts SET balance = 8")
+        for node, old_disk in zip(nodes, old_disks, strict=True):
+            node.restore_disk(old_disk)
+        error = run_on_hosts(hosts, "start", nodes)[0].stderr
+        assert 'old copy: it lacks data node "data1"' in error
+        assert "stop the node, and restart" in error

@@ -6,27 +6,11 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.accounts import run_in_background
+from harness.growth import add_nodes, start_nodes
 from harness.manual_hosts import ManualHosts
 
 # After a restart, the standby waits for five times mpp.promotion_delay.
 PROMOTION_WAIT_SECONDS = 28
-
-
-def start_nodes(hosts, nodes):
-    def start_node(node):
-        hosts.run("start", node, "--timeout=3", check=False)
-
-    for run in [run_in_background(start_node, node) for node in nodes]:
-        run.result()
-
-
-def add_nodes(hosts, node_count):
-    previous_count = len(hosts.data_nodes)
-    hosts.set_data_nodes(node_count)
-    start_nodes(hosts, hosts.data_nodes[previous_count:])
-    hosts.run("resize", hosts.coordinator)
-    hosts.wait_for_attachment()
 
 
 def restore_old_disks(hosts, node_count, is_copied_before_growth):

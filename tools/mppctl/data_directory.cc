@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "common/backup_and_standby.h"
+#include "common/restore_marker.h"
 #include "common/server_location.h"
 #include "mppctl/client_access.h"
 #include "mppctl/replication.h"
@@ -96,6 +97,11 @@ void configure_server(const ClusterConfig& config, const Server& server,
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
   write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
+  fs::remove(directory / mpp::kResizeMapVersionFileName);
+  if (const auto map_version = read_file(directory.parent_path() / mpp::kResizeMapVersionFileName);
+      map_version && server.get_node().is_coordinator()) {
+    write_file(directory / mpp::kResizeMapVersionFileName, *map_version, 0600, context.account);
+  }
   upgrade_client_rules(directory, context.account);
   if (needs_tls(config, server.get_node())) {
     write_replication_credentials(directory, config.secret, context.account,

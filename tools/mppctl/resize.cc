@@ -1,6 +1,7 @@
 // Adds and drains data nodes. The coordinator stores the node list and moves the shards, so the
 // command can be interrupted at any step and repeated.
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -8,6 +9,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/restore_marker.h"
+#include "common/serialization.h"
+#include "common/shard_map.h"
 #include "mppctl/commands.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/server_settings.h"
@@ -70,6 +74,7 @@ class Resize {
     raise_mirror_count();
     applied_mirror_count_ = target_.mirror_count;
     set_data_nodes(format_node_list(target_) + removed_entries_, list_drained_names());
+    store_map_version();
     wait_for_balance(stored_, std::chrono::seconds(options_.timeout_seconds));
     set_data_nodes(format_node_list(target_), list_drained_names());
     apply_local_config(target_);
@@ -174,6 +179,16 @@ class Resize {
       if (members.size() == stored_.get_data_node_count()) apply_local_config(stored_);
       throw;
     }
+  }
+
+  // A coordinator with an earlier map then awaits the nodes that this resize has put into use.
+  void store_map_version() {
+    const Rows rows = coordinator_.execute_statement(
+        "SELECT encode(mpp.read_shard_map(), 'base64')", get_deadline());
+    std::string bytes;
+    absl::Base64Unescape(rows[0][0], &bytes);
+    const mpp::ShardMap map = mpp::deserialize<std::pair<mpp::ShardMap, uint32_t>>(bytes).first;
+    write_file(directory_ / mpp::kResizeMapVersionFileName, fmt::format("{}\n", map.version));
   }
 
   void raise_mirror_count() {

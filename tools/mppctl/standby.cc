@@ -332,10 +332,8 @@ std::string wait_for_nodes_after_election(Connection& connection, const Server& 
           wait_for_disk_rejection(connection)) {
         write_file(server.get_data_directory() / mpp::kSupersededFileName, "");
         server.stop(true, deadline);
-        throw_error(
-            "node \"{}\" was stopped, because it had been detached and lacks commits: data node "
-            "\"{}\" reports that {}",
-            server.get_node().name, row[0], row[2]);
+        throw_error("node \"{}\" was stopped, because it had been detached and lacks commits: {}",
+                    server.get_node().name, row[2]);
       }
       problems += fmt::format("Node \"{}\" is {}: {}\n", row[0], row[1], row[2]);
       is_connecting |= row[1] == "connecting";

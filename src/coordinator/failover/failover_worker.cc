@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <functional>
 #include <map>
 #include <thread>
 
@@ -211,11 +212,26 @@ void note_role_change(const CoordinatorState& previous_state, OperatorCommand co
 // Asks the data nodes whether they know a commit that this standby has not replayed.
 struct ReplayCheck {
   ReplayedCluster cluster;
+  uint64_t wal_position = 0;
   std::unique_ptr<CandidateClient> client;
+  // Unless the disk is accepted by nodes that have kept running, every other node gets this time.
+  std::chrono::steady_clock::time_point objection_deadline =
+      std::chrono::steady_clock::now() + get_peer_timeout();
 
-  [[nodiscard]] bool has_objection(ReplayedCluster::Replies replies) const {
-    return std::ranges::any_of(replies,
-                               [&](const auto& reply) { return cluster.is_objection(reply); });
+  // Returns whether the replies so far allow an election for `record`, or nullopt if they do so
+  // unless a silent node objects before the deadline.
+  [[nodiscard]] std::optional<bool> evaluate_replies(const ElectionRecord& record) const {
+    const auto replies = list_replies<DiskCheckReply>(*client);
+    // The node may be silent in the next check, which may run in another process.
+    if (cluster.has_final_objection(replies)) record_objection(wal_position);
+    if (!cluster.has_accepting_quorum(replies)) return false;
+    if (cluster.has_running_quorum(replies, record)) return true;
+    if (has_recorded_objection(wal_position) || !cluster.have_required_nodes_answered(replies))
+      return false;
+    const bool have_all_answered =
+        std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); });
+    if (have_all_answered || std::chrono::steady_clock::now() >= objection_deadline) return true;
+    return std::nullopt;
   }
 };
 
@@ -225,17 +241,16 @@ std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {
   std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
   if (!cluster || read_replayed_progress() != progress) return std::nullopt;
   auto client = start_requests(cluster->get_nodes(), {.disk_progress = disk_progress});
-  return ReplayCheck{std::move(*cluster), std::move(client)};
+  return ReplayCheck{std::move(*cluster), disk_progress.wal_position, std::move(client)};
 }
 
-// Returns whether `is_complete` accepts the replies within kVoteTimeout.
-template <typename Reply>
-bool wait_for_replies(CandidateClient& client, const auto& is_complete) {
-  for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
+// Returns whether `is_complete` is true within kVoteTimeout. While it is nullopt, the wait goes on.
+bool wait_for_replies(const std::function<std::optional<bool>()>& is_complete) {
+  for (auto elapsed = kTickInterval;; elapsed += kTickInterval) {
     std::this_thread::sleep_for(kTickInterval);
-    if (is_complete(list_replies<Reply>(client))) return true;
+    const std::optional<bool> result = is_complete();
+    if (result && (*result || elapsed >= kVoteTimeout)) return *result;
   }
-  return false;
 }
 
 // After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
@@ -253,14 +268,12 @@ void end_recovery_without_sessions() {
   verify_snapshot_file();
   const CommitProgress progress = read_replayed_progress();
   const std::optional<ReplayCheck> check = start_replay_check(progress);
-  if (!check || !wait_for_replies<DiskCheckReply>(*check->client, [&](const auto& replies) {
-        return check->cluster.is_disk_accepted(replies);
-      }))
-    return;
   const ElectionRecord& record = records.back();
+  if (!check || !wait_for_replies([&] { return check->evaluate_replies(record); })) return;
   const auto client = start_requests(record.voters, {record.id, Candidate::kStandby, progress});
-  if (wait_for_replies<VoteReply>(*client, [&](const auto& votes) {
-        return count_votes(record, votes, Candidate::kStandby, false) == ElectionResult::kWon;
+  if (wait_for_replies([&] {
+        return count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) ==
+               ElectionResult::kWon;
       }))
     request_promotion();
 }
@@ -434,7 +447,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
       read_check_.reset();
     } else if (read_check_) {
       const auto replies = list_replies<DiskCheckReply>(*read_check_->client);
-      if (read_check_->has_objection(replies)) {
+      if (read_check_->cluster.has_objection(replies)) {
         read_check_.reset();
       } else if (read_check_->cluster.is_read_confirmed(replies, records.back())) {
         report_no_later_commit(read_round_number_);
@@ -449,14 +462,17 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   // A promotion cannot be undone, and a majority of the voters need not include any node that
   // stores commits. Returns whether the nodes that do have accepted this standby's unconfirmed
   // disk. A coordinator's old disk must not detach the standby, so it needs the witnesses.
-  bool poll_disk_acceptance(CommitProgress disk_progress, bool is_standby) {
+  bool poll_disk_acceptance(CommitProgress disk_progress, const ElectionRecord& record,
+                            bool is_standby) {
     if (!promotion_check_) promotion_check_ = start_replay_check(disk_progress);
     if (!promotion_check_) return false;
-    const auto replies = list_replies<DiskCheckReply>(*promotion_check_->client);
+    const std::optional<bool> result = promotion_check_->evaluate_replies(record);
     const bool is_accepted =
-        promotion_check_->cluster.is_disk_accepted(replies) ||
-        (!is_standby && promotion_check_->cluster.have_witnesses_accepted(replies));
-    if (is_accepted || ++promotion_check_tick_count_ * kTickInterval > 2 * kVoteTimeout) {
+        result.value_or(false) ||
+        (!is_standby && promotion_check_->cluster.have_witnesses_accepted(
+                            list_replies<DiskCheckReply>(*promotion_check_->client)));
+    if (is_accepted ||
+        (result.has_value() && ++promotion_check_tick_count_ * kTickInterval > 2 * kVoteTimeout)) {
       promotion_check_.reset();
       promotion_check_tick_count_ = 0;
     }
@@ -563,7 +579,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     const bool is_standby = failover_.get_status().state.role == CoordinatorRole::kStandby;
     std::optional<CommitProgress> progress = disk_progress_;
     if ((is_standby || !is_history_confirmed()) && disk_progress_ && !is_disk_accepted_) {
-      is_disk_accepted_ = poll_disk_acceptance(*disk_progress_, is_standby);
+      is_disk_accepted_ = poll_disk_acceptance(*disk_progress_, record, is_standby);
       if (is_disk_accepted_) {
         client.reset();
       } else {

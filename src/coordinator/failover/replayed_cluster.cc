@@ -1,12 +1,11 @@
 #include "coordinator/failover/replayed_cluster.h"
 
 #include <algorithm>
-#include <iterator>
 #include <ranges>
 
-#include "common/default_timeouts.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/optional_nodes.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 #include "transaction/quorum.h"
@@ -31,20 +30,18 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
   if (!AmWalReceiverProcess()) call_postgres(StartTransactionCommand);
   if (const std::optional<ClusterLayout> layout = read_replayed_layout()) {
     cluster.emplace();
-    // A resize may have added the further configured nodes after this disk was copied.
-    std::vector<ClusterNode> nodes = layout->nodes;
-    std::ranges::copy(get_configured_nodes() | std::views::drop(nodes.size()),
-                      std::back_inserter(nodes));
+    const std::vector<ClusterNode> nodes = list_known_nodes(layout->nodes, get_configured_nodes());
     for (const ClusterNode& node : nodes) cluster->nodes_.push_back({node.host, node.port});
     cluster->node_sets_ = {read_quorum_nodes(*layout), list_nodes_with_replicas(layout->map)};
     cluster->awaited_nodes_ = cluster->node_sets_[0];
     cluster->awaited_nodes_.insert(cluster->node_sets_[1].begin(), cluster->node_sets_[1].end());
+    const std::set<NodeIndex> optional_nodes = list_optional_nodes(*layout);
     for (NodeIndex index = 0; index < nodes.size(); ++index) {
-      if (nodes[index].is_drained) continue;
-      cluster->awaited_nodes_.insert(index);
-      if (index >= layout->nodes.size()) cluster->added_nodes_.insert(index);
+      const bool is_optional = optional_nodes.contains(index);
+      if (!nodes[index].is_drained || !is_optional) cluster->awaited_nodes_.insert(index);
+      if (!is_optional && (nodes[index].is_drained || index >= layout->nodes.size()))
+        cluster->required_nodes_.insert(index);
     }
-    cluster->added_node_deadline_ = std::chrono::steady_clock::now() + kVoteTimeout / 2;
     cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();
   }
@@ -52,63 +49,84 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
   return cluster;
 }
 
-bool ReplayedCluster::is_objection(const std::optional<DiskCheckReply>& reply) const {
-  return reply && (reply->is_requester_outdated ||
-                   (reply->cluster_id == history_.cluster_id && !has_epoch(reply->epoch_id)));
+bool ReplayedCluster::is_objection(Replies replies, NodeIndex node_index) const {
+  const std::optional<DiskCheckReply>& reply = replies[node_index];
+  if (!reply) return false;
+  // Another node may be left over from the cluster whose backup was restored here.
+  const bool is_listed = node_sets_[0].contains(node_index) || node_sets_[1].contains(node_index) ||
+                         witnesses_.contains(node_index);
+  return (is_listed || reply->cluster_id == history_.cluster_id) &&
+         (reply->is_requester_outdated ||
+          (have_common_origin(reply->cluster_id, history_.cluster_id) &&
+           !has_epoch(reply->epoch_id)));
+}
+
+bool ReplayedCluster::has_objection(Replies replies) const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, replies.size()),
+                             [&](NodeIndex index) { return is_objection(replies, index); });
+}
+
+bool ReplayedCluster::has_final_objection(Replies replies) const {
+  return std::ranges::any_of(std::views::iota(size_t{0}, replies.size()), [&](NodeIndex index) {
+    return is_objection(replies, index) && replies[index]->cluster_id == history_.cluster_id;
+  });
 }
 
 bool ReplayedCluster::has_current_disk(Replies replies, NodeIndex node_index) const {
   const std::optional<DiskCheckReply>& reply = replies[node_index];
-  return reply && reply->cluster_id == history_.cluster_id && reply->node_index == node_index &&
-         reply->vote_number >= history_.vote_numbers[node_index];
+  return reply && have_common_origin(reply->cluster_id, history_.cluster_id) &&
+         reply->node_index == node_index && reply->vote_number >= history_.vote_numbers[node_index];
 }
 
 bool ReplayedCluster::have_witnesses_accepted(Replies replies) const {
   const auto is_accepted = [&](NodeIndex index) {
     return index < replies.size() && has_current_disk(replies, index) &&
-           !is_objection(replies[index]);
+           !is_objection(replies, index);
   };
   return has_witness_confirmation_quorum(std::ranges::count_if(witnesses_, is_accepted),
                                          witnesses_.size());
 }
 
-bool ReplayedCluster::have_added_nodes_accepted(Replies replies) const {
-  return std::ranges::all_of(added_nodes_, [&](NodeIndex index) {
-    const std::optional<DiskCheckReply>& reply = replies[index];
-    if (!reply) return std::chrono::steady_clock::now() >= added_node_deadline_;
-    return reply->cluster_id != history_.cluster_id || !is_objection(reply);
-  });
+bool ReplayedCluster::have_required_nodes_answered(Replies replies) const {
+  return count_replies(required_nodes_, replies) == required_nodes_.size();
 }
 
-bool ReplayedCluster::is_disk_accepted(Replies replies) const {
-  if (!have_added_nodes_accepted(replies)) return false;
+bool ReplayedCluster::has_accepting_quorum(Replies replies) const {
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
     const auto is_accepted = [&](NodeIndex index) { return has_current_disk(replies, index); };
     const size_t accepted_count = std::ranges::count_if(nodes, is_accepted);
     return std::ranges::none_of(nodes,
-                                [&](NodeIndex index) { return is_objection(replies[index]); }) &&
+                                [&](NodeIndex index) { return is_objection(replies, index); }) &&
            has_activation_quorum(
                {accepted_count, count_replies(nodes, replies), have_witnesses_accepted(replies)},
                nodes.size());
   });
 }
 
-// A node that has restarted since `record` may have a disk that lacks a commit, but is newer than
-// the replayed vote numbers. As in an election, it counts only if all nodes answer.
-bool ReplayedCluster::is_read_confirmed(Replies replies, const ElectionRecord& record) const {
-  const bool have_all_answered = count_replies(awaited_nodes_, replies) == awaited_nodes_.size();
+bool ReplayedCluster::has_confirming_quorum(Replies replies, const auto& is_counted) const {
+  const auto is_accepted = [&](NodeIndex index) {
+    return index < replies.size() && has_current_disk(replies, index) &&
+           !is_objection(replies, index) && is_counted(*replies[index]);
+  };
   return std::ranges::all_of(node_sets_, [&](const std::set<NodeIndex>& nodes) {
-    const auto is_accepted = [&](NodeIndex index) {
-      if (index >= replies.size()) return false;
-      const std::optional<DiskCheckReply>& reply = replies[index];
-      return reply && !is_objection(reply) && has_current_disk(replies, index) &&
-             (have_all_answered ||
-              std::ranges::count(record.voters, reply->incarnation, &Voter::incarnation) > 0);
-    };
     return has_confirmation_quorum(std::ranges::count_if(nodes, is_accepted), nodes.size()) &&
            has_witness_confirmation_quorum(std::ranges::count_if(witnesses_, is_accepted),
                                            witnesses_.size());
   });
+}
+
+bool ReplayedCluster::has_running_quorum(Replies replies, const ElectionRecord& record) const {
+  return has_confirming_quorum(replies, [&](const DiskCheckReply& reply) {
+    return std::ranges::count(record.voters, reply.incarnation, &Voter::incarnation) > 0;
+  });
+}
+
+// A node that has restarted since `record` may have a disk that lacks a commit, but is newer than
+// the replayed vote numbers. As in an election, it counts only if all nodes answer.
+bool ReplayedCluster::is_read_confirmed(Replies replies, const ElectionRecord& record) const {
+  if (count_replies(awaited_nodes_, replies) < awaited_nodes_.size())
+    return has_running_quorum(replies, record);
+  return has_confirming_quorum(replies, [](const DiskCheckReply&) { return true; });
 }
 
 }  // namespace mpp

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "transaction/failover/election.h"
@@ -23,29 +22,34 @@ class ReplayedCluster {
     return history_.epoch_ids.contains(epoch_id);
   }
 
-  // Returns whether the node has seen a commit or an epoch that the standby lacks.
-  [[nodiscard]] bool is_objection(const std::optional<DiskCheckReply>& reply) const;
+  // Returns whether a node has seen a commit or an epoch that the standby lacks.
+  [[nodiscard]] bool has_objection(Replies replies) const;
+  // The same for the nodes whose disks belong to this very cluster, whose objections stay true.
+  [[nodiscard]] bool has_final_objection(Replies replies) const;
   // Returns whether the witnesses cannot have acknowledged a commit that this disk lacks.
   [[nodiscard]] bool have_witnesses_accepted(Replies replies) const;
   // Returns whether these nodes would confirm the standby's disk after its promotion.
-  [[nodiscard]] bool is_disk_accepted(Replies replies) const;
+  [[nodiscard]] bool has_accepting_quorum(Replies replies) const;
+  // Returns whether those nodes have kept running since `record`, and so cannot have old disks.
+  [[nodiscard]] bool has_running_quorum(Replies replies, const ElectionRecord& record) const;
+  // Returns whether the nodes have answered without which no election may start.
+  [[nodiscard]] bool have_required_nodes_answered(Replies replies) const;
   // Returns whether no commit can have been acknowledged that the standby lacks.
   [[nodiscard]] bool is_read_confirmed(Replies replies, const ElectionRecord& record) const;
 
  private:
   [[nodiscard]] bool has_current_disk(Replies replies, NodeIndex node_index) const;
-  [[nodiscard]] bool have_added_nodes_accepted(Replies replies) const;
+  [[nodiscard]] bool is_objection(Replies replies, NodeIndex node_index) const;
+  [[nodiscard]] bool has_confirming_quorum(Replies replies, const auto& is_counted) const;
 
   std::vector<Voter> nodes_;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets_;
   // The nodes that may know a later commit.
   std::set<NodeIndex> awaited_nodes_;
-  // Those of them that the layout lacks.
-  std::set<NodeIndex> added_nodes_;
-  // The nodes of a growth that has not begun need not exist, so an election awaits them only until
-  // then. Its requests last for at least kVoteTimeout.
-  std::chrono::steady_clock::time_point added_node_deadline_;
+  // Those of them that are drained or missing in the layout. They are no voters, so the election
+  // itself would not wait for them.
+  std::set<NodeIndex> required_nodes_;
   // Most of these may store a later commit instead.
   std::set<NodeIndex> witnesses_;
   ReplayedHistory history_;

@@ -80,8 +80,10 @@ void CoordinatorFailover::run_attaching(const CoordinatorFailoverObservation& ob
 void CoordinatorFailover::run_primary(const CoordinatorFailoverObservation& observation,
                                       int delay_tick_count) {
   const std::optional<PartnerStatus>& partner = observation.partner;
+  // A promoted standby whose disk the data nodes have rejected never serves.
   is_superseded_ |= partner && partner->state.own_name == state_.standby_name &&
-                    partner->state.role != CoordinatorRole::kStandby;
+                    partner->state.role != CoordinatorRole::kStandby &&
+                    partner->history_state != HistoryState::kOutdated;
   count_unhealthy_ticks(is_own_standby(partner), observation.is_replication_stalled);
   if (!is_election_due(observation, delay_tick_count)) {
     abandon_election();

@@ -146,6 +146,17 @@ TEST_F(CoordinatorFailoverTest, IsolatedCoordinatorIsReplacedAlthoughItAnswers) 
   EXPECT_TRUE(coordinator.succession->is_superseded());
 }
 
+TEST_F(CoordinatorFailoverTest, PromotedStandbyWithARejectedDiskIsNoSuccessor) {
+  standby.run_partitioned(0b111);
+  PartnerStatus status = standby.get_status();
+  status.history_state = HistoryState::kOutdated;
+  coordinator.run_tick(status);
+  EXPECT_FALSE(coordinator.succession->is_superseded());
+  status.history_state = HistoryState::kConfirmed;
+  coordinator.run_tick(status);
+  EXPECT_TRUE(coordinator.succession->is_superseded());
+}
+
 TEST_F(CoordinatorFailoverTest, HangingDiskPromotesAStandbyThatCanFlush) {
   standby.reachable_nodes = 0b111;
   standby.delays.promotion_tick_count = 48;
@@ -311,6 +322,9 @@ TEST(CoordinatorFailoverSimulationTest, NeverLosesACommitOrElectsTwoCoordinators
           break;
         case 5 ... 9:
           sent_statuses[index] = servers[index]->get_status();
+          // A rejection does not let the replaced coordinator continue either.
+          if (seed % 3 == 0 && index == 1 && standby.state.role != kStandby)
+            sent_statuses[index]->history_state = HistoryState::kOutdated;
           break;
         default:
           servers[index]->reachable_nodes = node_set;

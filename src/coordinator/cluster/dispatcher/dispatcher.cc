@@ -129,9 +129,9 @@ void run_dispatcher() {
   ++get_shared_state().dispatcher_start_count;
   MeshOptions options = load_mesh_options();
   options.coordinator = {history.timeline, history.epochs.back().id};
-  supervisor = new NodeSupervisor(
-      options, std::move(history), is_restored, layout.first_vote_number,
-      raise_open_file_limit_and_get_max_session_count(), [latch = MyLatch] { SetLatch(latch); });
+  supervisor = new NodeSupervisor(options, std::move(history), is_restored, layout,
+                                  raise_open_file_limit_and_get_max_session_count(),
+                                  [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
   Resolver resolver(*supervisor, options.peer_timeout);
   ShardControl shard_control(*supervisor, layout);

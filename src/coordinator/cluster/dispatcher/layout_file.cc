@@ -145,6 +145,7 @@ ClusterLayout load_layout() {
     layout.map.replicated_shard.removed_replicas.clear();
     for (Shard& shard : layout.map.shards) shard.removed_replicas.clear();
     apply_edited_nodes(get_configured_nodes(), layout);
+    renew_cluster_id();
     write_layout(layout);
     flush_witnesses({});
     std::filesystem::remove(kRestoredLayoutMarkerName);

@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
+#include "coordinator/cluster/shared/optional_nodes.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
 
@@ -49,16 +50,6 @@ std::set<NodeIndex> list_position_nodes() {
   return nodes;
 }
 
-// Returns the configured nodes that the layout lacks, except the drained ones.
-std::vector<ClusterNode> list_added_nodes() {
-  const std::vector<ClusterNode>& configured_nodes = get_configured_nodes();
-  std::vector<ClusterNode> nodes;
-  for (size_t index = get_node_count(); index < configured_nodes.size(); ++index) {
-    if (!configured_nodes[index].is_drained) nodes.push_back(configured_nodes[index]);
-  }
-  return nodes;
-}
-
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
     return shard.replicas.size() == 1 && shard.get_leader_node() == node_index &&
@@ -69,15 +60,15 @@ bool is_node_redundant(NodeIndex node_index) {
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
-                               uint64_t first_vote_number, size_t max_session_count,
+                               const ClusterLayout& layout, size_t max_session_count,
                                std::function<void()> wake_main_thread)
-    : first_vote_number_(first_vote_number),
+    : first_vote_number_(layout.first_vote_number),
       history_(std::move(history)),
-      is_restored_(is_restored),
+      optional_nodes_(list_optional_nodes(layout)),
       wake_main_thread_(std::move(wake_main_thread)),
       upgrade_objection_deadline_(std::chrono::steady_clock::now() + options.peer_timeout),
-      added_node_check_(std::in_place, options,
-                        is_restored ? std::vector<ClusterNode>() : list_added_nodes()),
+      added_node_check_(is_restored ? std::nullopt
+                                    : std::make_optional<AddedNodeCheck>(options, optional_nodes_)),
       mesh_(std::move(options),
             {.on_message = [this](Message message) { handle_message(std::move(message)); },
              .on_connect = [this](NodeIndex index) { start_handshake(index); },
@@ -93,8 +84,6 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history, bool
                  [this](NodeIndex index, const ErrorInfo& error) {
                    nodes_[index].is_released = false;
                    const bool is_unreachable = error.sqlstate == sqlstate::kConnectionFailure;
-                   if (is_unreachable && !nodes_[index].has_answered)
-                     nodes_[index].has_objected = false;
                    set_node_state(index, is_unreachable ? NodeState::kDown : NodeState::kRefused,
                                   error.message);
                  }}),
@@ -217,18 +206,16 @@ ActivationReplies NodeSupervisor::count_replies(const std::set<NodeIndex>& liste
               count_nodes(witnesses, has_accepted), witnesses.size())};
 }
 
-// A node without replicas may have got some after this disk was copied. A drained one gets none
-// unless the operator says so, and is awaited only while it can be reached. Beside a restored
-// backup, it still has the original's disk.
+// A node without replicas may have got some after this disk was copied. An optional one is awaited
+// only until it has proved unreachable, or if it has objected.
 std::set<NodeIndex> NodeSupervisor::list_awaited_nodes() const {
   std::set<NodeIndex> awaited_nodes = list_position_nodes();
-  const std::vector<ClusterNode>& cluster_nodes = get_cluster_nodes();
-  for (NodeIndex index = 0; index < cluster_nodes.size(); ++index) {
-    const bool is_reachable =
-        nodes_[index].has_objected || get_node_status(index).get_state() == NodeState::kConnecting;
-    if (!cluster_nodes[index].is_drained || (is_reachable && !is_restored_))
+  for (NodeIndex index = 0; index < get_node_count(); ++index) {
+    if (!optional_nodes_.contains(index) || nodes_[index].has_objected ||
+        get_node_status(index).get_state() == NodeState::kConnecting)
       awaited_nodes.insert(index);
   }
+  if (added_node_check_) awaited_nodes.merge(added_node_check_->list_missing_nodes());
   std::erase_if(awaited_nodes, [&](NodeIndex index) {
     return nodes_[index].has_answered && !nodes_[index].has_objected;
   });
@@ -260,15 +247,22 @@ void NodeSupervisor::check_confirmation() {
   const std::set<NodeIndex> awaited_nodes = list_awaited_nodes();
   if (has_conclusive_quorum) return confirm_history();
   if (has_quorum && awaited_nodes.empty()) {
-    if (!added_node_check_ || added_node_check_->is_complete()) confirm_history();
+    if (!added_node_check_ || !added_node_check_->is_pending()) confirm_history();
     return;
   }
   set_awaited_nodes(awaited_nodes);
-  const std::string reason = fmt::format(
+  std::string reason = fmt::format(
       "{} {} data nodes, which could show that its disk is old; if they are lost, run \"mppctl "
       "start --force\" (missing: {})",
       kDiskCheckWaitPrefix, has_quorum ? "all" : "most",
       awaited_nodes.empty() ? "witnesses with their disks" : format_awaited_nodes());
+  for (const NodeIndex index : awaited_nodes) {
+    if (!nodes_[index].has_objected) continue;
+    reason = fmt::format(
+        "{} its current disk, because data node \"{}\" shows that this one is an old copy; if that "
+        "is intended, stop the node, and restart the coordinator",
+        kDiskCheckWaitPrefix, get_data_nodes()[index].name);
+  }
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (nodes_[index].deferred_activation)
       get_node_status(index).set_state(NodeState::kConnecting, reason);
@@ -316,7 +310,8 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
   node.has_accepted_disk |= !mismatch;
-  node.has_objected = mismatch && mismatch->is_coordinator_outdated;
+  node.has_objected = mismatch && mismatch->is_coordinator_outdated &&
+                      (is_listed || state.epoch.cluster_id == history_.cluster_id);
   node.has_accepted_without_restart |= !mismatch && state.was_activated;
   node.has_answered |= !mismatch || mismatch->is_node_outdated;
   // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.
@@ -324,7 +319,10 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
       std::ranges::none_of(nodes_, &Node::has_accepted_disk)) {
     revoke_history_confirmation();
   }
-  if (node.has_objected && is_listed) reject_history(mismatch->reason);
+  if (node.has_objected && is_listed) {
+    reject_history(
+        fmt::format("{} (data node \"{}\")", mismatch->reason, get_data_nodes()[node_index].name));
+  }
   run_deferred_activations();
   if (get_history_state() == HistoryState::kOutdated) return release_connected_nodes();
   if (!mismatch) {

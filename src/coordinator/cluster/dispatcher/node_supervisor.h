@@ -26,7 +26,7 @@ class NodeSupervisor {
   // `wake_main_thread` is called when a message has arrived or a node has come up.
   // `is_restored` is true at the first start of a restored backup.
   NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
-                 uint64_t first_vote_number, size_t max_session_count,
+                 const ClusterLayout& layout, size_t max_session_count,
                  std::function<void()> wake_main_thread);
   // Joins the threads and marks all nodes as down.
   ~NodeSupervisor();
@@ -75,7 +75,8 @@ class NodeSupervisor {
     bool has_accepted_disk = false;
     // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
     bool has_accepted_without_restart = false;
-    // Whether the node's last answer showed something that the coordinator's disk lacks.
+    // Whether the node's last answer showed something that the coordinator's disk lacks, and the
+    // node is not left over from before a restore.
     bool has_objected = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
@@ -106,7 +107,7 @@ class NodeSupervisor {
 
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
-  const bool is_restored_;
+  const std::set<NodeIndex> optional_nodes_;
   const std::function<void()> wake_main_thread_;
   // The nodes that are up have answered by then.
   const std::chrono::steady_clock::time_point upgrade_objection_deadline_;

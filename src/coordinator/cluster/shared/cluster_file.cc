@@ -107,6 +107,14 @@ Gxid get_previous_epoch_next_gxid() {
 
 }  // namespace
 
+void renew_cluster_id() {
+  const uint64_t difference = 1 + generate_random_id() % UINT32_MAX;
+  update_block(kClusterFileNumber, 0, false, [&](Page page) {
+    reinterpret_cast<VotePage*>(PageGetContents(page))->cluster_id ^= difference;
+    return true;
+  });
+}
+
 ClusterHistory begin_epoch() {
   const Gxid next_gxid = get_previous_epoch_next_gxid();
   const VotePage page = load_vote_page(true);
@@ -196,7 +204,7 @@ ReplayedHistory read_replayed_history() {
 }
 
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {
-  return node_state.epoch.cluster_id == history.cluster_id &&
+  return have_common_origin(node_state.epoch.cluster_id, history.cluster_id) &&
          node_state.epoch.timeline > history.timeline;
 }
 
@@ -209,7 +217,7 @@ std::optional<DiskMismatch> find_disk_mismatch(const ClusterHistory& history, No
     return DiskMismatch{
         fmt::format("its disk is empty, but it had reached vote number {}", vote_number), true};
   }
-  if (stored.cluster_id != history.cluster_id) {
+  if (!have_common_origin(stored.cluster_id, history.cluster_id)) {
     return DiskMismatch{
         "its disk belongs to another cluster, or the coordinator's disk was replaced by an empty "
         "one"};

@@ -31,6 +31,14 @@ struct ClusterHistory {
   std::vector<Epoch> epochs;
 };
 
+// Gives a restored cluster an id that differs from the original's in its lower half. A node that is
+// left over from the original is then not taken for one that a later disk of this cluster has used.
+void renew_cluster_id();
+// Returns whether the ids are those of one cluster, or of clusters that were restored from it.
+constexpr bool have_common_origin(uint64_t first_cluster_id, uint64_t second_cluster_id) {
+  return first_cluster_id >> 32 == second_cluster_id >> 32;
+}
+
 // Durably adds an epoch, and loads the vote numbers into shared memory.
 ClusterHistory begin_epoch();
 

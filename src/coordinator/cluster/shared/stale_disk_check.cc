@@ -9,7 +9,9 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "engine/control/known_nodes.h"
 #include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 namespace {
@@ -19,6 +21,7 @@ struct HistoryCheck {
   std::atomic<bool> is_half_of_nodes_allowed = false;
   // Null-terminated, and constant once the state is kOutdated.
   std::array<char, 320> rejection{};
+  std::atomic<uint64_t> objected_wal_position = UINT64_MAX;
   // By node index.
   std::array<std::atomic<bool>, kMaxNodeCount> is_awaited{};
 };
@@ -69,6 +72,12 @@ void reject_history(std::string_view reason) {
 
 std::string_view get_history_rejection() { return check->rejection.data(); }
 
+void record_objection(uint64_t wal_position) { check->objected_wal_position = wal_position; }
+
+bool has_recorded_objection(uint64_t wal_position) {
+  return check->objected_wal_position == wal_position;
+}
+
 void set_awaited_nodes(const std::set<NodeIndex>& nodes) {
   for (NodeIndex index = 0; index < kMaxNodeCount; ++index)
     check->is_awaited[index] = nodes.contains(index);
@@ -77,7 +86,8 @@ void set_awaited_nodes(const std::set<NodeIndex>& nodes) {
 std::string format_awaited_nodes() {
   constexpr size_t kMaxNameCount = 8;
   std::vector<std::string> names;
-  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  const std::vector<ClusterNode> nodes =
+      list_known_nodes(get_cluster_nodes(), get_configured_nodes());
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     if (check->is_awaited[index]) names.push_back(nodes[index].name);
   }
@@ -115,7 +125,7 @@ void require_current_history() {
         get_control_state().published_map.get_version() == 0 || get_witnesses().nodes.empty()
             ? ""
             : "The confirmation also needs two of the nodes in mpp.witnesses.",
-        "Start the nodes that mpp.nodes shows as down. If they are lost, and this disk is not an "
+        "Start the nodes that are down. If they are lost, and this disk is not an "
         "old copy, run \"mppctl start --force\".");
   }
 }

@@ -27,6 +27,9 @@ bool is_half_of_nodes_allowed();
 // For the dispatcher's network thread.
 void reject_history(std::string_view reason);
 std::string_view get_history_rejection();
+// For a standby's elections: whether a node has objected to its disk at that replayed position.
+void record_objection(uint64_t wal_position);
+bool has_recorded_objection(uint64_t wal_position);
 // Publishes the nodes whose answers the confirmation lacks.
 void set_awaited_nodes(const std::set<NodeIndex>& nodes);
 // Returns the names of the first few of them.

@@ -1,0 +1,18 @@
+#include "coordinator/cluster/shared/optional_nodes.h"
+
+#include <fstream>
+
+#include "common/restore_marker.h"
+#include "postgres/settings.h"
+
+namespace mpp {
+
+std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout) {
+  std::ifstream file(kResizeMapVersionFileName);
+  uint64_t map_version = 0;
+  // A damaged file counts as a later resize.
+  if (file && !(file >> map_version)) map_version = UINT64_MAX;
+  return select_optional_nodes(layout, get_configured_nodes(), map_version);
+}
+
+}  // namespace mpp

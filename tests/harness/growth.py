@@ -1,0 +1,32 @@
+"""Resizes and restarts of `Hosts` in which some data nodes stay down."""
+
+import subprocess
+from collections.abc import Sequence
+
+from harness.accounts import run_in_background
+from harness.hosts import Hosts
+from harness.node import Node
+
+
+def start_nodes(hosts: Hosts, nodes: Sequence[Node]) -> list[subprocess.CompletedProcess[str]]:
+    """Starts the servers concurrently. The cluster need not serve afterwards."""
+
+    def start_node(node: Node) -> subprocess.CompletedProcess[str]:
+        return hosts.run("start", node, "--timeout=3", check=False)
+
+    return [run.result() for run in [run_in_background(start_node, node) for node in nodes]]
+
+
+def add_nodes(hosts: Hosts, node_count: int) -> None:
+    previous_count = len(hosts.data_nodes)
+    hosts.set_data_nodes(node_count)
+    start_nodes(hosts, hosts.data_nodes[previous_count:])
+    hosts.run("resize", hosts.coordinator)
+    hosts.wait_for_attachment()
+
+
+def fail_growth(hosts: Hosts, node_count: int) -> None:
+    """Runs a resize whose added nodes are down. The configuration file still lists them."""
+    hosts.set_data_nodes(node_count)
+    result = hosts.run("resize", hosts.coordinator, "--timeout=3", check=False)
+    assert "No data was moved" in result.stderr

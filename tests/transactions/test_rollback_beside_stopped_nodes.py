@@ -1,0 +1,129 @@
+"""Which stopped nodes a restart of the whole cluster awaits, around a resize."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import create_accounts, make_balance_query
+from harness.growth import add_nodes, fail_growth, start_nodes
+from harness.manual_hosts import ManualHosts
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        yield hosts
+
+
+def list_base_servers(hosts):
+    return [hosts.coordinator, hosts.standby, hosts.data_nodes[0]]
+
+
+def shrink_to_first_node(hosts, is_drained):
+    """Adds data1, and then drains or removes it. Returns that node, which still runs."""
+    add_nodes(hosts, 2)
+    node = hosts.data_nodes[1]
+    hosts.set_data_nodes(2 if is_drained else 1, drained_index=1)
+    hosts.run("resize", hosts.coordinator)
+    hosts.wait_for_attachment()
+    return node
+
+
+def roll_back_growth(hosts):
+    """Commits with data1, and returns the other servers to earlier disks. They are stopped."""
+    servers = list_base_servers(hosts)
+    hosts.wait_for_replay()
+    with hosts.standby.pause(), hosts.data_nodes[0].pause():
+        old_disks = [node.copy_disk() for node in servers]
+    hosts.set_data_nodes(1)
+    add_nodes(hosts, 2)
+    hosts.execute("UPDATE accounts SET balance = 7")
+    for node, old_disk in zip(servers, old_disks, strict=True):
+        node.restore_disk(old_disk)
+
+
+def fetch_error(hosts):
+    with pytest.raises(psycopg.OperationalError) as error:
+        hosts.execute(make_balance_query())
+    return str(error.value)
+
+
+def assert_data1_is_awaited(hosts):
+    wait_until(lambda: "data1" in fetch_error(hosts))
+    # Each attempt waits for mpp.peer_timeout.
+    for _ in range(2):
+        assert "data1" in fetch_error(hosts)
+
+
+@pytest.mark.parametrize("history", ["new", "drained", "removed", "failed"])
+def test_old_disk_awaits_the_stopped_node_of_a_later_resize(hosts, history):
+    if history == "failed":
+        fail_growth(hosts, 2)
+    elif history != "new":
+        shrink_to_first_node(hosts, is_drained=history == "drained")
+    roll_back_growth(hosts)
+    hosts.data_nodes[1].kill()
+    start_nodes(hosts, list_base_servers(hosts))
+    assert_data1_is_awaited(hosts)
+    start_nodes(hosts, [hosts.data_nodes[1]])
+    wait_until(lambda: "old copy" in fetch_error(hosts))
+
+
+def test_objection_of_a_drained_node_outlasts_its_stop(hosts):
+    shrink_to_first_node(hosts, is_drained=True)
+    roll_back_growth(hosts)
+    # The machine has no record of the resize if its whole directory is rolled back.
+    (hosts.coordinator.data_directory.parent / "resize_map_version").unlink(missing_ok=True)
+    start_nodes(hosts, list_base_servers(hosts))
+    wait_until(lambda: "old copy" in fetch_error(hosts))
+    hosts.data_nodes[1].kill()
+    assert_data1_is_awaited(hosts)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the disks equal those of a cluster with a lost drained node"
+)
+def test_rolled_back_machine_awaits_a_formerly_drained_node(hosts):
+    shrink_to_first_node(hosts, is_drained=True)
+    roll_back_growth(hosts)
+    (hosts.coordinator.data_directory.parent / "resize_map_version").unlink(missing_ok=True)
+    hosts.data_nodes[1].kill()
+    start_nodes(hosts, list_base_servers(hosts))
+    assert_data1_is_awaited(hosts)
+
+
+def restart_base_servers(hosts):
+    for node in list_base_servers(hosts):
+        node.kill()
+    return start_nodes(hosts, list_base_servers(hosts))
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_emptied_node_blocks_no_restart(hosts, is_drained, is_running):
+    node = shrink_to_first_node(hosts, is_drained)
+    hosts.execute("UPDATE accounts SET balance = 7")
+    if not is_running:
+        node.kill()
+    # The configuration of a removed node's cluster may be outdated.
+    hosts.set_data_nodes(2, drained_index=1 if is_drained else None)
+    for _ in range(2):
+        restart_base_servers(hosts)
+        assert hosts.fetch_balance() == 7
+
+
+def test_failed_growth_blocks_no_restart(hosts):
+    fail_growth(hosts, 2)
+    restart_base_servers(hosts)
+    assert hosts.fetch_balance() == 0
+
+
+def test_forced_start_ends_the_wait_for_a_node_that_was_never_started(hosts):
+    hosts.set_data_nodes(2)
+    restart_base_servers(hosts)
+    assert_data1_is_awaited(hosts)
+    assert "data1" in hosts.run("start", hosts.coordinator).stderr
+    hosts.run("start", hosts.coordinator, "--force")
+    assert hosts.fetch_balance() == 0
