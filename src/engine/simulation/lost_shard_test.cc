@@ -115,12 +115,15 @@ class LostShardSimulation : public Simulation {
   std::map<ShardId, LostShard> accepted_losses_;
 };
 
-TEST(LostShardSimulationTest, LosesOnlyTheCommitsThatWereAccepted) {
+// The parameter is the cluster version.
+class LostShardSimulationTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(LostShardSimulationTest, LosesOnlyTheCommitsThatWereAccepted) {
   size_t loss_count = 0;
   size_t lossless_count = 0;
   for (uint64_t seed = 0; seed < 4 * get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    LostShardSimulation simulation(seed);
+    LostShardSimulation simulation(seed, GetParam());
     simulation.run_scenario();
     loss_count += simulation.get_loss_count();
     lossless_count += simulation.has_lossless_recovery() ? 1 : 0;
@@ -130,6 +133,9 @@ TEST(LostShardSimulationTest, LosesOnlyTheCommitsThatWereAccepted) {
   fmt::print("{} accepted losses, and {} seeds with lossless recoveries\n", loss_count,
              lossless_count);
 }
+
+INSTANTIATE_TEST_SUITE_P(Versions, LostShardSimulationTest,
+                         testing::Range(kSupportedVersions.min, kSupportedVersions.max + 1));
 
 }  // namespace
 }  // namespace mpp::simulation

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include "engine/control/shard_controller.h"
 #include "engine/replication/replica_manifest.h"
 #include "engine/replication/replica_split.h"
@@ -148,6 +150,10 @@ class SimulatedCoordinator final : public ControlEnvironment {
 
   NodeProcess& get_process(NodeIndex node_index) { return *cluster_.nodes[node_index].process; }
 
+  [[nodiscard]] bool has_verified_recovery() const {
+    return cluster_.layout.cluster_version >= kVerifiedRecoveryVersion;
+  }
+
   // Returns whether the replica is damaged, which its node then knows.
   bool detect_damage(NodeIndex node_index, ShardReplica replica) {
     const auto entry = cluster_.damaged_replicas.find({node_index, replica});
@@ -162,6 +168,8 @@ class SimulatedCoordinator final : public ControlEnvironment {
 
   bool try_store_layout(const ClusterLayout& layout) {
     if (is_superseded) return false;
+    EXPECT_TRUE(layout.cluster_version >= kVerifiedRecoveryVersion ||
+                layout.map.fence_gxid == kInvalidGxid);
     log_vote_numbers();
     cluster_.layout = layout;
     return true;
@@ -236,6 +244,10 @@ class SimulatedCoordinator final : public ControlEnvironment {
   }
 
   void serve_order(Order order, const RecoverReplica& request) {
+    // A node of release 0.3.0 would refuse these fields.
+    EXPECT_TRUE(has_verified_recovery() ||
+                (!request.is_preparation && !request.verifies_files &&
+                 request.forgotten_gxids.empty() && request.splits.empty()));
     if (request.is_preparation && request.verifies_files &&
         detect_damage(order.node_index, request.get_source()))
       throw Error(sqlstate::kDataCorrupted, "the source is damaged");
@@ -272,7 +284,8 @@ class SimulatedCoordinator final : public ControlEnvironment {
           {.replica = record.replica,
            .is_complete = record.is_complete,
            .is_damaged = damage != cluster_.damaged_replicas.end() && damage->second,
-           .prepared_gxids = store.find_prepared_writers(record.replica)});
+           .prepared_gxids = has_verified_recovery() ? store.find_prepared_writers(record.replica)
+                                                     : std::vector<Gxid>()});
     }
     answer_order(order, reply);
   }

@@ -11,6 +11,7 @@
 
 #include <cstdlib>
 
+#include "common/cluster_version.h"
 #include "engine/replication/segment_adoption.h"
 #include "engine/simulation/test_transactions.h"
 
@@ -35,12 +36,13 @@ inline ClusterLayout make_unsplit_layout() {
 
 class Simulation : protected SimulatedTransactions {
  public:
-  explicit Simulation(uint64_t seed) : SimulatedTransactions(seed) {
+  explicit Simulation(uint64_t seed, uint32_t cluster_version = kSupportedVersions.max)
+      : SimulatedTransactions(seed) {
     schema_.distribution_columns = {1};
     cluster_.layout =
         seed % 4 == 0 ? make_unsplit_layout()
                       : make_initial_layout(std::vector<AllocationNode>(kSimulatedNodeCount), 2);
-    cluster_.layout.cluster_version = kVerifiedRecoveryVersion;
+    cluster_.layout.cluster_version = cluster_version;
     cluster_.send_outcome = [this](NodeIndex index, Gxid gxid) { send_outcome(index, gxid); };
     committed_[kFirstGxid - 1] = {};
     for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) create_node(index);
@@ -84,6 +86,11 @@ class Simulation : protected SimulatedTransactions {
     }
     for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) check_final_state(index);
     for (const Shard& shard : get_primary().map.shards) EXPECT_EQ(shard.replicas.size(), 2);
+  }
+
+  // Ends a rolling upgrade. The step is lost if the coordinator is replaced before it is stored.
+  void raise_cluster_version() {
+    get_primary().get_controller().raise_cluster_version(kSupportedVersions.max);
   }
 
   [[nodiscard]] size_t get_commit_count() const { return committed_.size(); }
