@@ -153,16 +153,27 @@ void check_acceptance(const LostShard& shard, const Options& options) {
   }
 }
 
+bool fetch_flag(CoordinatorClient& coordinator, const std::string& query,
+                Clock::time_point deadline) {
+  return coordinator.execute_statement(query, deadline).at(0).at(0) == "t";
+}
+
+// An earlier release neither verifies the recovered files, nor tells change feeds of the loss.
+void check_coordinator_release(CoordinatorClient& coordinator, Clock::time_point deadline) {
+  if (fetch_flag(coordinator, "SELECT to_regproc('mpp.has_unrecorded_split') IS NOT NULL",
+                 deadline))
+    return;
+  throw_error(
+      "nothing was changed, because a data loss can be accepted only after the upgrade of the "
+      "coordinator; stop it, and run this release's \"mppctl start\" on its machine");
+}
+
 // Returns whether the recovery of `shard` may have to guess how a split has divided the tables.
 bool may_repeat_unrecorded_split(const LostShard& shard, CoordinatorClient& coordinator,
                                  Clock::time_point deadline) {
-  if (!shard.may_use_old_disk()) return false;
-  const auto fetch_flag = [&](const std::string& query) {
-    return coordinator.execute_statement(query, deadline).at(0).at(0) == "t";
-  };
-  // During a rolling upgrade, the function may be missing, and no recovery repeats a split.
-  return fetch_flag("SELECT mpp.get_cluster_version() >= 7") &&
-         fetch_flag(fmt::format("SELECT mpp.has_unrecorded_split({})", shard.shard));
+  return shard.may_use_old_disk() &&
+         fetch_flag(coordinator, fmt::format("SELECT mpp.has_unrecorded_split({})", shard.shard),
+                    deadline);
 }
 
 // An unrecorded split may have divided a table that lost its distribution column by hash or
@@ -253,6 +264,7 @@ void recover_shards(const Options& options) {
   check_source_names(original_plans, options.source_node_names);
   std::ranges::for_each(plans, print_plan);
   if (std::ranges::any_of(plans, &LostShard::needs_acceptance)) {
+    check_coordinator_release(coordinator, deadline);
     fmt::print(
         "If a missing commit has rewritten a table, as VACUUM FULL does, that table also loses its "
         "older rows in the shard.\n");

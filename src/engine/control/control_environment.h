@@ -44,6 +44,8 @@ struct NodeConnection {
   // Too few nodes are up to go on without this one: the others could later confirm a disk of the
   // coordinator that still lists them.
   bool is_needed_for_quorum = false;
+  // The highest cluster version that the node's release supports.
+  uint32_t max_cluster_version = 0;
 };
 
 struct ControlOptions {

@@ -215,6 +215,12 @@ bool ShardController::is_node_in_use(NodeIndex node_index) const {
          });
 }
 
+bool ShardController::is_node_replaced(NodeIndex node_index) const {
+  return node_index < options_.nodes.size() && !is_node_in_use(node_index) &&
+         (options_.nodes[node_index].is_drained ||
+          monitor_.get_node(node_index).repair_timer >= options_.repair_delay);
+}
+
 void ShardController::raise_cluster_version(uint32_t version) {
   if (version > editor_.get_next().cluster_version) editor_.edit_layout().cluster_version = version;
 }

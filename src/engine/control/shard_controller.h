@@ -47,6 +47,8 @@ class ShardController {
   [[nodiscard]] bool is_node_in_use(NodeIndex node_index) const;
   // The opposite of is_node_in_use(), except that it ignores fenced shards.
   [[nodiscard]] bool may_invalidate_replicas(NodeIndex node_index) const;
+  // Returns whether the node is not in use, and is drained or has been down for the repair delay.
+  [[nodiscard]] bool is_node_replaced(NodeIndex node_index) const;
   [[nodiscard]] bool is_upgrade_pending() const {
     return editor_.get_published().is_upgrade_pending;
   }

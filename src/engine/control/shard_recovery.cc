@@ -6,14 +6,17 @@
 
 namespace mpp {
 
-bool ShardRecovery::can_send_current_format() const {
-  return editor_.get_published().cluster_version >= kVerifiedRecoveryVersion;
+// Nothing stores or forwards the request, and a job ends with the node's connection.
+bool ShardRecovery::can_send_current_format(NodeIndex node_index) const {
+  return std::max(editor_.get_published().cluster_version,
+                  monitor_.get_node(node_index).connection.max_cluster_version) >=
+         kVerifiedRecoveryVersion;
 }
 
 ShardRecovery::Source ShardRecovery::find_unsplit_source(const Shard& shard,
                                                          NodeIndex node_index) const {
   Source source;
-  if (!can_send_current_format()) return source;
+  if (!can_send_current_format(node_index)) return source;
   const ClusterLayout& layout = editor_.get_next();
   const auto get_rank = [&](const ReplicaStatus& status, const std::vector<SplitReplica>& splits) {
     return std::tuple(status.is_damaged, is_abandoned_part(layout, status.replica), splits.size());
@@ -166,7 +169,8 @@ void ShardRecovery::start_recovery(const Shard& shard, const LostShard& plan) {
        .shard_id = shard.id,
        .node_index = plan.node_index,
        .recovery = {.source_replica_id = has_replica ? source.status->replica.replica_id : 0,
-                    .verifies_files = !source.is_damaged() && can_send_current_format(),
+                    .verifies_files =
+                        !source.is_damaged() && can_send_current_format(plan.node_index),
                     .forgotten_gxids = std::move(source.forgotten_gxids),
                     .splits = std::move(source.splits)},
        .is_takeover = !shard.is_fenced() && is_leader_up,
@@ -178,11 +182,9 @@ void ShardRecovery::accept_data_loss(const Shard& shard, const LostShard& plan) 
   // Without a fence, the other replicas can still repair the damaged files of a current one.
   if (source.kind != RecoverySource::kCurrentReplica &&
       (!shard.is_fenced() || shard.get_leader_node() != plan.node_index)) {
-    if (can_send_current_format()) {
-      const Gxid fence_gxid = environment_.try_assign_fence_gxid();
-      if (fence_gxid == kInvalidGxid) return;
-      editor_.edit_layout().map.fence_gxid = fence_gxid;
-    }
+    const Gxid fence_gxid = environment_.try_assign_fence_gxid();
+    if (fence_gxid == kInvalidGxid) return;
+    editor_.edit_layout().map.fence_gxid = fence_gxid;
     environment_.log_event(fmt::format(
         "fencing the replicas of {}, because a data loss was accepted; it continues on data node "
         "\"{}\"",

@@ -26,7 +26,7 @@ class ShardRecovery {
   // Starts the job for `plan`, if it loses nothing or the operator has accepted the loss.
   void start_recovery(const Shard& shard, const LostShard& plan);
   // Fences the listed replicas, unless the source has every commit. Precondition: plan.state is
-  // kNeedsAcceptance.
+  // kNeedsAcceptance, and the cluster version is at least kVerifiedRecoveryVersion.
   void accept_data_loss(const Shard& shard, const LostShard& plan);
 
  private:
@@ -65,7 +65,8 @@ class ShardRecovery {
   [[nodiscard]] bool is_accepted(const Shard& shard, NodeIndex node_index,
                                  const Source& source) const;
   [[nodiscard]] RecoveryState find_state(const Shard& shard, const Source& source) const;
-  [[nodiscard]] bool can_send_current_format() const;
+  // Returns whether the node reads all fields of RecoverReplica.
+  [[nodiscard]] bool can_send_current_format(NodeIndex node_index) const;
 
   ControlEnvironment& environment_;
   const ControlOptions& options_;

@@ -3,7 +3,6 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
-#include "coordinator/cluster/dispatcher/version_negotiation.h"
 #include "coordinator/cluster/shared/commit_pause.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
@@ -11,6 +10,7 @@
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/cluster/shared/version_negotiation.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 #include "transaction/quorum.h"
@@ -120,8 +120,15 @@ void ShardControl::apply_session_requests() {
   report_missing_votes();
   if (state.are_storages_upgraded) controller_.finish_upgrade();
   if (state.is_retry_requested.exchange(false)) controller_.retry_jobs();
-  if (state.is_data_loss_accepted.exchange(false))
-    controller_.accept_data_loss(state.accepted_loss.read_value());
+  if (state.is_data_loss_accepted.exchange(false)) {
+    // The fence needs that version, and the loss may be that of the node which has prevented it.
+    // mppctl repeats the request.
+    if (get_cluster_version() < kVerifiedRecoveryVersion) {
+      controller_.raise_cluster_version(find_running_cluster_version());
+    } else {
+      controller_.accept_data_loss(state.accepted_loss.read_value());
+    }
+  }
   if (const uint64_t version = state.requested_nodes.get_version();
       version != applied_nodes_version_ &&
       controller_.try_set_options(make_options(state.requested_nodes.read_value()))) {
@@ -154,8 +161,10 @@ void ShardControl::update_nodes() {
 
 void ShardControl::update_cluster_version() {
   const uint32_t active_version = get_cluster_version();
-  if (active_version < get_supported_versions().max)
-    controller_.raise_cluster_version(find_common_cluster_version());
+  if (active_version < get_supported_versions().max) {
+    controller_.raise_cluster_version(find_common_cluster_version(
+        [&](NodeIndex index) { return controller_.is_node_replaced(index); }));
+  }
   // A node may have returned with an older release before the new version was published.
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const NodeStatus& status = get_node_status(index);
@@ -183,7 +192,8 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
           .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
           .is_partitioned = reason == AvoidanceReason::kPartitioned,
           .is_partition_suspected = routing.is_partition_suspected,
-          .is_needed_for_quorum = lacks_quorum_};
+          .is_needed_for_quorum = lacks_quorum_,
+          .max_cluster_version = status.max_cluster_version};
 }
 
 uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,

@@ -11,6 +11,8 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/version_negotiation.h"
+#include "engine/replica_protocol.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -108,6 +110,22 @@ void write_lost_shards(RowWriter write_row) {
   }
 }
 
+// An earlier version has no fence, so change feeds and caches would not notice the loss.
+void check_version_for_acceptance(NodeIndex source_index) {
+  if (get_cluster_version() >= kVerifiedRecoveryVersion) return;
+  // A node with an old disk is connected, but not up.
+  if (source_index < get_cluster_nodes().size() &&
+      std::min(find_running_cluster_version(),
+               get_node_status(source_index).max_cluster_version.load()) >=
+          kVerifiedRecoveryVersion)
+    return;
+  throw_error(
+      sqlstate::kObjectNotInPrerequisiteState,
+      "a data loss can be accepted only under cluster version {}; finish the upgrade of the "
+      "running data nodes, and start the standby with this release or detach it",
+      kVerifiedRecoveryVersion);
+}
+
 void accept_data_loss(int32_t shard_number, std::string_view node_name, std::string_view source) {
   ControlState& state = get_control_state();
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
@@ -116,6 +134,7 @@ void accept_data_loss(int32_t shard_number, std::string_view node_name, std::str
     if (get_shard_number(lost.shard_id) != shard_number || get_source_name(lost) != source)
       continue;
     lost.node_index = std::ranges::find(nodes, node_name, &ClusterNode::name) - nodes.begin();
+    check_version_for_acceptance(lost.node_index);
     state.accepted_loss.write_value(lost);
     state.is_data_loss_accepted = true;
     notify_shard_controller();
