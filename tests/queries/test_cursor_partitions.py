@@ -102,14 +102,57 @@ def test_cursor_is_repeated_after_its_view_is_dropped(oracle):
     oracle.assert_same_result("FETCH report")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scan keeps each leaf open")
-def test_partition_that_the_filter_of_a_view_excludes_can_be_dropped(oracle):
-    oracle.execute(
-        """CREATE TABLE items (id int, month int) PARTITION BY LIST (month);
-           CREATE TABLE items_1 PARTITION OF items FOR VALUES IN (1);
-           CREATE TABLE items_2 PARTITION OF items FOR VALUES IN (2);
-           CREATE VIEW all_items AS TABLE items;
-           BEGIN;
-           DECLARE report CURSOR FOR SELECT id FROM all_items WHERE month = 1"""
-    )
-    oracle.assert_same_result("DROP TABLE items_2")
+@pytest.mark.parametrize("first_fetch", ["SELECT", "FETCH report"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT amount FROM all_sales WHERE month = 2",
+        "SELECT amount FROM (SELECT amount, month AS period FROM all_sales) WHERE period IN (2, 3)",
+        "SELECT amount FROM (SELECT * FROM all_sales WHERE month < 3 ORDER BY 1) WHERE month > 1",
+        "SELECT amount FROM (SELECT * FROM sales LEFT JOIN generate_series(1, 9) n ON n = amount)"
+        " WHERE month = 2",
+        pytest.param(
+            "SELECT amount FROM sales WHERE month = current_setting('app.month')::int",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the first fetch evaluates the filter"
+            ),
+        ),
+    ],
+    ids=["view", "nested", "two_filters", "join", "stable"],
+)
+def test_partition_that_the_filter_of_a_view_excludes_can_be_dropped(sales, query, first_fetch):
+    sales.execute("CREATE VIEW all_sales AS TABLE sales; SET app.month = 2")
+    for command in ["DROP TABLE", "TRUNCATE"]:
+        sales.execute(f"BEGIN; DECLARE report CURSOR FOR {query} ORDER BY 1; {first_fetch}")
+        sales.assert_same_result(f"{command} sales_1")
+        assert sales.assert_same_result("FETCH ALL report")
+        assert sales.assert_same_error(f"{command} sales_2_all") == "55006"
+        sales.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        "SELECT month, amount FROM sales ORDER BY amount LIMIT 9",
+        "SELECT month, amount FROM sales ORDER BY amount OFFSET 9",
+        "SELECT DISTINCT ON (amount / 3) month, amount FROM sales ORDER BY amount / 3, amount",
+        "SELECT month, rank() OVER (ORDER BY amount) FROM sales",
+        "SELECT month, sum(amount) FROM sales GROUP BY ROLLUP (month)",
+        "SELECT month, n FROM generate_series(1, 50) n LEFT JOIN sales ON amount = n",
+        "SELECT month, n FROM (TABLE sales) s FULL JOIN generate_series(1, 50) n ON amount = n",
+        "SELECT a.month, b.month AS amount FROM sales a JOIN sales b ON a.amount = b.amount + 1",
+        "SELECT amount AS month, month AS amount FROM sales",
+        "SELECT month + 1 AS month, amount FROM sales",
+        "SELECT month, (SELECT count(*) FROM sales) FROM sales",
+        "SELECT s.month, l.amount FROM sales s, LATERAL (SELECT s.month, amount FROM sales) l",
+        "SELECT l.* FROM sales s, LATERAL (SELECT s.month, amount FROM sales) l",
+        "SELECT month, amount FROM sales UNION ALL SELECT amount, month FROM sales",
+    ],
+)
+def test_filter_of_a_view_prunes_no_partition_that_it_needs(sales, view):
+    for condition in ["month = 2", "month IS NULL", "month IS NULL OR month = 1", "v IS NOT NULL"]:
+        sales.assert_same_result(f"SELECT * FROM ({view}) v WHERE {condition}")
+        sales.assert_same_result(
+            f"""SELECT * FROM generate_series(0, 3) m
+                LEFT JOIN (SELECT * FROM ({view}) w) v ON month = m WHERE {condition}"""
+        )

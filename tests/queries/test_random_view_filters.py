@@ -2,6 +2,7 @@
 
 import os
 import random
+from collections import Counter
 
 import pytest
 
@@ -9,9 +10,13 @@ from harness.oracle import capture_outcome
 
 SEED_COUNT = int(os.environ.get("MPP_VIEW_FILTER_SEEDS", "2"))
 STATEMENT_COUNT = 100
+TABLE = "CREATE TABLE lines (id int, quantity int, amount int)"
+PARTITIONED_TABLE = f"""{TABLE} PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF lines FOR VALUES FROM (0) TO (3);
+    CREATE TABLE middle PARTITION OF lines FOR VALUES FROM (3) TO (15);
+    CREATE TABLE high PARTITION OF lines DEFAULT"""
 SCHEMA = """
-    CREATE TABLE lines AS SELECT n % 20 AS id, n % 20 AS quantity, n AS amount
-        FROM generate_series(0, 59) n;
+    INSERT INTO lines SELECT n % 20, n % 20, n FROM generate_series(0, 59) n;
     CREATE TABLE stores AS SELECT n AS store_id, 0::bigint AS total FROM generate_series(1, 6) n;
     ANALYZE lines, stores;
     CREATE FUNCTION get_volatile(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'"""
@@ -31,6 +36,9 @@ LAYERS = [
     "SELECT * FROM ({0}) v ORDER BY id",
     "SELECT * FROM ({0}) v WHERE id < 15",
     "SELECT * FROM ({0}) v WHERE id IN (SELECT quantity FROM lines)",
+    "SELECT * FROM ({0}) v ORDER BY price DESC, id LIMIT 9",
+    "SELECT id, rank() OVER (ORDER BY id) + price AS price FROM ({0}) v",
+    "SELECT id, store_id AS price FROM stores LEFT JOIN ({0}) v ON id = store_id + 16",
     "WITH w AS ({0}) TABLE w",
     "({0}) UNION ALL ({1})",
     "({0}) UNION ({1})",
@@ -39,6 +47,8 @@ FILTERS = [
     "get_volatile(id) = 2",
     "get_volatile(id) > 0 AND id < 9",
     "id = get_volatile(3)",
+    "id IN (2, 17)",
+    "(id IS NULL OR id = 4)",
     "id = (SELECT min(store_id) FROM stores)",
 ]
 STATEMENTS = [
@@ -61,7 +71,7 @@ def draw_view(rng, depth):
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_filter_protects_the_columns_of_random_views(oracle, seed):
     rng = random.Random(seed)
-    oracle.execute(SCHEMA)
+    oracle.execute(f"{PARTITIONED_TABLE if seed % 2 else TABLE}; {SCHEMA}")
     differences = []
     success_count = 0
     for _ in range(STATEMENT_COUNT):
@@ -73,7 +83,7 @@ def test_filter_protects_the_columns_of_random_views(oracle, seed):
             continue
         success_count += 1
         actual = capture_outcome(oracle.mpp, statement)
-        if actual.error is not None or sorted(actual.rows) != sorted(expected.rows):
+        if actual.error is not None or Counter(actual.rows) != Counter(expected.rows):
             differences.append(f"{statement}: {actual.error or actual.rows}")
     assert not differences, "\n".join(differences)
     assert success_count > STATEMENT_COUNT / 3

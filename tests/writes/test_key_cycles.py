@@ -322,7 +322,6 @@ def test_descending_chain_of_a_merge(oracle, table, action):
     oracle.assert_same_result("TABLE invoices")
 
 
-@USES_KEY_ORDER
 def test_descending_chain_in_a_heap_partition(oracle):
     oracle.execute(f"""{PLAIN} PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100) USING heap;

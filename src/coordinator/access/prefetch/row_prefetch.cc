@@ -131,6 +131,7 @@ class RowLockPrefetcher : public Prefetcher {
     std::map<Relation, TableRows> tables;
     for (size_t index = 0; index < rows_.size(); ++index) {
       if (rows_[index].table == nullptr) continue;
+      has_distributed_rows_ = true;
       TableRows& rows = tables[rows_[index].table->lock.relation];
       rows.indexes.push_back(index);
       rows.locators.push_back(rows_[index].locator);
@@ -147,7 +148,8 @@ class RowLockPrefetcher : public Prefetcher {
   }
 
   Reordering choose_reordering() override {
-    if (!plan_.key_sorter) return {};
+    // The rows of heap partitions alone keep PostgreSQL's own order.
+    if (!plan_.key_sorter || !has_distributed_rows_) return {};
     const std::unique_ptr<UpdateOrder> order = std::move(plan_.update_order);
     if (plan_.keeps_source_order && !order->get_changes().has_wrong_order())
       return {.restores_source_order = true};
@@ -295,6 +297,7 @@ class RowLockPrefetcher : public Prefetcher {
   size_t prefetched_count_ = 0;
   size_t window_row_count_ = kMaxWindowRowCount;
   bool has_local_rows_ = false;
+  bool has_distributed_rows_ = false;
   bool are_rows_locked_ = false;
 };
 

@@ -34,21 +34,6 @@ Query* make_source_query(RangeTblEntry* entry, RTEPermissionInfo* permission) {
   });
 }
 
-// Returns whether no outer join can add NULL rows for range table entry `index` of `item`.
-bool is_preserved(Node* item, int index) {
-  if (IsA(item, RangeTblRef)) return as<RangeTblRef>(item)->rtindex == index;
-  if (IsA(item, FromExpr)) {
-    foreach_ptr(Node, child, as<FromExpr>(item)->fromlist) {
-      if (is_preserved(child, index)) return true;
-    }
-    return false;
-  }
-  const auto* join = as<JoinExpr>(item);
-  const bool is_inner = join->jointype == JOIN_INNER;
-  return ((is_inner || join->jointype == JOIN_LEFT) && is_preserved(join->larg, index)) ||
-         ((is_inner || join->jointype == JOIN_RIGHT) && is_preserved(join->rarg, index));
-}
-
 // Returns a SELECT of all columns of range table entry `index` of `parent`.
 Query* make_entry_query(Query* parent, int index) {
   auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
@@ -127,6 +112,20 @@ void join_function(Query* query, RangeTblEntry* function, const AttachedFunction
 }
 
 }  // namespace
+
+bool is_preserved(Node* item, int index) {
+  if (IsA(item, RangeTblRef)) return as<RangeTblRef>(item)->rtindex == index;
+  if (IsA(item, FromExpr)) {
+    foreach_ptr(Node, child, as<FromExpr>(item)->fromlist) {
+      if (is_preserved(child, index)) return true;
+    }
+    return false;
+  }
+  const auto* join = as<JoinExpr>(item);
+  const bool is_inner = join->jointype == JOIN_INNER;
+  return ((is_inner || join->jointype == JOIN_LEFT) && is_preserved(join->larg, index)) ||
+         ((is_inner || join->jointype == JOIN_RIGHT) && is_preserved(join->rarg, index));
+}
 
 List* list_restrictions(Query* query, int index) {
   if (!is_preserved(as_node(query->jointree), index)) return NIL;

@@ -3,6 +3,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/partition_pruning.h"
+#include "coordinator/query/binder/reader_restrictions.h"
 #include "coordinator/query/binder/repeatable_order.h"
 #include "execution/scan/partitioned_tables.h"
 #include "postgres/datum_conversion.h"
@@ -222,6 +223,12 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope,
   // The analysis must cover every execution, so it prunes by immutable values only. They include
   // the parameters of a custom plan.
   Node* filter = copy_restrictions(scope.query, index);
+  foreach_ptr(Node, restriction, list_reader_restrictions(scope, index)) {
+    filter = call_postgres([&] {
+      ChangeVarNodes(restriction, index, 1, 0);
+      return make_and_qual(filter, restriction);
+    });
+  }
   List* restrictions = is_analyzing()
                            ? folder_.simplify_predicate(substitute_planned_parameters(filter))
                            : folder_.fold_predicate(filter);

@@ -291,6 +291,8 @@ bool is_unnested_function(const RangeTblEntry* entry);
 // does not read the rows of FROM, so FROM and WHERE raise no error.
 bool is_degenerate_grouping(const Query& query);
 
+// Returns whether no outer join can add NULL rows for range table entry `index` of `item`.
+bool is_preserved(Node* item, int index);
 // Returns the WHERE conjuncts that restrict only range table entry `index`.
 List* list_restrictions(Query* query, int index);
 // Returns a copy of their conjunction, in which that entry is entry 1, or null.
