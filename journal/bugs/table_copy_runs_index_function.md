@@ -8,5 +8,6 @@
 - **Fix:** A query that only lists columns of one distributed table is planned as that table's owner. The query's form
   decides, since a flag that an error leaves set could plan a caller's expression as the owner. A query also analyzes the
   views that it may match without user code.
+- **Regression:** [caller_domain_runs_as_owner](caller_domain_runs_as_owner.md).
 - **Test:** `test_dump_runs_no_code_of_an_owner` in `tests/derived/test_user_code.py`.
 - **Cost:** None.

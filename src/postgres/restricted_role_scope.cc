@@ -3,6 +3,7 @@
 #include "postgres/error_boundary.h"
 
 extern "C" {
+#include "utils/acl.h"
 #include "utils/guc.h"
 }
 
@@ -16,6 +17,7 @@ bool has_refusing_scope = false;
 RestrictedRoleScope::RestrictedRoleScope(Oid role_oid, UserCode user_code)
     : was_user_code_refused_(has_refusing_scope) {
   call_postgres([&] {
+    if (user_code == UserCode::kAllowed) check_can_set_role(GetUserId(), role_oid);
     settings_level_ = NewGUCNestLevel();
     RestrictSearchPath();
   });

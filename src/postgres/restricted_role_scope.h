@@ -13,7 +13,9 @@ namespace mpp {
 // or a domain. The owners of those objects, and of the functions that they call, can change them at
 // any time.
 enum class UserCode : uint8_t {
-  // For work that evaluates the expressions of a table as that table's owner.
+  // For work that evaluates the expressions of a table as that table's owner. The current user
+  // must be able to SET ROLE to that owner (42501), because it controls the session: a PL/pgSQL
+  // function keeps the types that its first call has found, whatever the later search_path.
   kAllowed,
   // A call of a function that is user-defined, has a side effect or runs a query raises 42501.
   kRefused,
@@ -21,7 +23,7 @@ enum class UserCode : uint8_t {
 
 // While this object exists, the session runs as `role_oid` in a security-restricted operation, with
 // the search path "pg_catalog, pg_temp". No function can undo that with SET ROLE, and changed
-// settings are restored at the end. Checks no privilege of the current user. An inner scope cannot
+// settings are restored at the end. An inner scope cannot
 // allow the code that an outer one refuses. The constructor throws PostgresError.
 class RestrictedRoleScope {
  public:

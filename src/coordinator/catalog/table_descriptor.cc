@@ -112,7 +112,8 @@ bool is_distributed_table(Relation relation) { return relation->rd_tableam == ge
 bool may_be_distributed(Oid table_oid, bool includes_children) {
   return table_oid != InvalidOid && call_postgres([&] {
            const Oid access_method_oid = get_table_am_oid(kAccessMethodName, true);
-           return access_method_oid != InvalidOid &&
+           // The caller need not have a lock, and the transaction may have dropped the table.
+           return access_method_oid != InvalidOid && get_rel_relkind(table_oid) != '\0' &&
                   (get_rel_relam(table_oid) == access_method_oid ||
                    (includes_children && has_subclass(table_oid)));
          });

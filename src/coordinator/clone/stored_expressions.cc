@@ -2,6 +2,7 @@
 
 #include "coordinator/ddl/statement_attempt.h"
 #include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/query/analysis/user_code_check.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/restricted_role_scope.h"
 
@@ -24,16 +25,20 @@ namespace mpp {
 namespace {
 
 // Also throws if `expression` calls a function that has been dropped.
-bool is_builtin_and_immutable(Node* expression) {
-  bool is_builtin = true;
+FunctionProperties analyze_stored_expression(Node* expression) {
+  FunctionProperties properties;
   visit_descendants(expression, [&](Node* node, Index) {
     // The analysis of a domain simplifies its constraints, which can call their functions.
-    const FunctionProperties properties = IsA(node, CoerceToDomain)
-                                              ? FunctionProperties{.is_user_defined = true}
-                                              : analyze_node(node);
-    is_builtin &= !properties.is_user_defined && !properties.is_mutable();
+    properties.add_properties(IsA(node, CoerceToDomain)
+                                  ? FunctionProperties{.is_user_defined = true}
+                                  : analyze_node(node));
   });
-  return is_builtin;
+  return properties;
+}
+
+bool is_builtin_and_immutable(Node* expression) {
+  const FunctionProperties properties = analyze_stored_expression(expression);
+  return !properties.is_user_defined && !properties.is_mutable();
 }
 
 // C-style code. Sends all rows through the coordinator.
@@ -53,6 +58,26 @@ void validate_rows(Relation table, Snapshot snapshot, Node* expression) {
   table_endscan(scan);
   ExecDropSingleTupleTableSlot(context->ecxt_scantuple);
   FreeExecutorState(executor);
+}
+
+// Returns false, with a warning, if neither the current user nor the owner can safely evaluate the
+// constraint.
+bool try_validate_as_owner(Relation table, const ConstraintDefinition& constraint, Node* expression,
+                           Oid owner_oid) {
+  const bool is_owner = call_postgres([&] { return member_can_set_role(GetUserId(), owner_oid); });
+  if (!is_owner && is_user_code(analyze_stored_expression(expression))) {
+    call_postgres([&] {
+      ereport(WARNING,
+              errmsg("constraint \"%s\" of the clone is NOT VALID", constraint.name.c_str()),
+              errdetail("It may be newer than the snapshot, and can run code of another role."),
+              errhint("If you trust that code, run ALTER TABLE ... VALIDATE CONSTRAINT."));
+    });
+    return false;
+  }
+  const LatestSnapshot latest;
+  const RestrictedRoleScope scope(owner_oid, is_owner ? UserCode::kAllowed : UserCode::kRefused);
+  call_postgres([&] { validate_rows(table, latest.get(), expression); });
+  return true;
 }
 
 // C-style code. Neither simplifies nor validates `expression`.
@@ -130,15 +155,10 @@ void add_check(Oid table_oid, const ConstraintDefinition& constraint, Node* expr
   const bool is_validated_last = needs_validation && is_trusted_expression(expression, owner_oid);
   {
     const OpenRelation table(table_oid, AccessExclusiveLock);
-    if (needs_validation && !is_validated_last) {
-      const LatestSnapshot latest;
-      const RestrictedRoleScope scope(owner_oid, UserCode::kAllowed);
-      call_postgres([&] { validate_rows(table.get(), latest.get(), expression); });
-    }
-    call_postgres([&] {
-      store_check(table.get(), constraint, expression,
-                  constraint.is_validated && !is_validated_last);
-    });
+    const bool is_validated = constraint.is_validated && !is_validated_last &&
+                              (!needs_validation || try_validate_as_owner(table.get(), constraint,
+                                                                          expression, owner_oid));
+    call_postgres([&] { store_check(table.get(), constraint, expression, is_validated); });
   }
   if (!is_validated_last) return;
   call_postgres([&] {

@@ -22,7 +22,7 @@ void store_column_expression(Oid table_oid, AttrNumber column_number, Node* expr
 bool is_trusted_expression(Node* expression, Oid owner_oid);
 
 // With `needs_validation`, throws if a row violates the constraint. An untrusted `expression` is
-// evaluated as `owner_oid`.
+// evaluated as `owner_oid`, or stays NOT VALID if the current user could exploit that.
 void add_check(Oid table_oid, const ConstraintDefinition& constraint, Node* expression,
                bool needs_validation, Oid owner_oid);
 

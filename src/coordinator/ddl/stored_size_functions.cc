@@ -1,6 +1,7 @@
 #include "coordinator/ddl/stored_size_functions.h"
 
 #include "coordinator/access/size_functions.h"
+#include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -12,7 +13,6 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/pg_attrdef.h"
 #include "catalog/pg_constraint.h"
-#include "catalog/pg_inherits.h"
 #include "catalog/pg_proc_d.h"
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
@@ -139,7 +139,7 @@ void update_altered_tables(AlterTableStmt* statement) {
   if (!includes_descendants) return;
   const Oid table_oid = RangeVarGetRelid(statement->relation, NoLock, true);
   if (table_oid == InvalidOid) return;
-  foreach_oid(member_oid, find_all_inheritors(table_oid, NoLock, nullptr)) update_table(member_oid);
+  foreach_oid(member_oid, list_inheritors(table_oid)) update_table(member_oid);
 }
 
 }  // namespace

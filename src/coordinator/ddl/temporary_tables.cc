@@ -4,12 +4,12 @@
 #include "coordinator/ddl/statement_attempt.h"
 #include "coordinator/ddl/utility_statement.h"
 #include "postgres/error_boundary.h"
+#include "postgres/inheritors.h"
 
 extern "C" {
 #include "access/tableam.h"
 #include "access/xlog.h"
 #include "catalog/namespace.h"
-#include "catalog/pg_inherits.h"
 #include "utils/lsyscache.h"
 }
 
@@ -56,7 +56,7 @@ void adapt_temporary_table_statement(UtilityCall call, UtilityStage next_stage) 
   const bool needs_heap = IsA(statement, ClusterStmt) ||
                           (IsA(statement, IndexStmt) && castNode(IndexStmt, statement)->concurrent);
   if (!needs_heap && try_statement(call, next_stage, table_oid, nullptr) == nullptr) return;
-  foreach_oid(member_oid, find_all_inheritors(table_oid, NoLock, nullptr)) {
+  foreach_oid(member_oid, list_inheritors(table_oid)) {
     if (call_cpp([&] { return may_be_distributed(member_oid, false); }))
       alter_table(member_oid, "SET ACCESS METHOD heap");
   }

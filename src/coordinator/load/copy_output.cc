@@ -8,6 +8,7 @@
 #include "coordinator/load/line_plan.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "execution/load/file_encoder.h"
 
@@ -162,7 +163,9 @@ EngineScan* find_whole_query_scan(const QueryDesc& query) {
                               as<CustomScan>(node->plan)->methods == &kQueryScanMethods &&
                               node->qual == nullptr && node->ps_ProjInfo == nullptr &&
                               query.estate->es_junkFilter == nullptr;
-  return is_whole_query ? find_engine_scan(query.planstate) : nullptr;
+  // The setting does not affect the plan of a whole table's copy.
+  return is_whole_query && is_query_pushdown_enabled() ? find_engine_scan(query.planstate)
+                                                       : nullptr;
 }
 
 CopyToState begin_query_copy(ParseState* parse_state, const CopyStmt& statement,

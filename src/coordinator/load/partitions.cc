@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "coordinator/catalog/placement_labels.h"
+#include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/partition.h"
-#include "catalog/pg_inherits.h"
 #include "partitioning/partdesc.h"
 #include "rewrite/rewriteHandler.h"
 #include "storage/lmgr.h"
@@ -26,9 +26,7 @@ std::vector<Oid> list_partitions(Relation table) {
     std::ranges::sort(oids);
     return oids;
   }
-  foreach_oid(member_oid, call_postgres([&] {
-                return find_all_inheritors(RelationGetRelid(table), NoLock, nullptr);
-              })) {
+  foreach_oid(member_oid, call_postgres([&] { return list_inheritors(RelationGetRelid(table)); })) {
     if (member_oid != RelationGetRelid(table)) oids.push_back(member_oid);
   }
   return oids;

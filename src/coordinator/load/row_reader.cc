@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "execution/load/json_lines.h"
+#include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/relation.h"
-#include "catalog/pg_inherits.h"
 #include "executor/executor.h"
 #include "mb/pg_wchar.h"
 #include "nodes/miscnodes.h"
@@ -29,7 +29,7 @@ bool may_have_triggers(Oid table_oid) {
 // Returns whether the table or a partition has a trigger that can replace a NULL.
 bool has_before_insert_trigger(Relation relation) {
   List* table_oids = relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE
-                         ? find_all_inheritors(RelationGetRelid(relation), NoLock, nullptr)
+                         ? list_inheritors(RelationGetRelid(relation))
                          : lappend_oid(NIL, RelationGetRelid(relation));
   foreach_oid(table_oid, table_oids) {
     // The load must not wait for a partition that it does not write.

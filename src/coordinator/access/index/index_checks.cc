@@ -4,6 +4,7 @@
 #include <map>
 
 #include "coordinator/access/index/trusted_search_path.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/write/transaction_writes.h"
@@ -152,13 +153,22 @@ QueryDesc* start_row_search(Relation table, Expr* filter, Snapshot snapshot) {
   return search;
 }
 
+bool has_user_function(Relation index) {
+  return std::ranges::any_of(
+      std::array{Anum_pg_index_indexprs, Anum_pg_index_indpred}, [&](AttrNumber number) {
+        return analyze_expression(
+                   call_postgres([&] { return read_index_definition(index, number); }))
+            .is_user_defined;
+      });
+}
+
 // Adds rows of the table to a ConflictIndex, and throws for one that has a conflict.
 class RowLoader {
  public:
   // The row with `skipped_locator` is not added.
   RowLoader(Relation table, Relation index, ConflictIndex& rows, DuplicateKeyAction action,
             int64_t skipped_locator = 0)
-      : search_path_(table),
+      : search_path_(table, has_user_function(index)),
         table_(table),
         index_(index),
         rows_(rows),
@@ -191,7 +201,8 @@ class RowLoader {
   }
 
   void load_group(const IndexRow& key) {
-    const std::vector<int64_t> locators = find_group(key);
+    std::vector<int64_t> locators;
+    search_path_.hide_values([&] { locators = find_group(key); });
     if (!locators.empty()) get_row_cache(table_).request_rows(locators, {});
     for (const int64_t locator : locators) {
       RowCache& cache = get_row_cache(table_);
@@ -230,10 +241,15 @@ class RowLoader {
     ExprContext* context = executor_->es_per_tuple_exprcontext;
     ResetExprContext(context);
     const MemoryContextScope scope(context->ecxt_per_tuple_memory);
-    if (row.locator == skipped_ || !call_postgres([&] { return ExecQual(predicate_, context); }))
-      return;
-    call_postgres([&] { FormIndexDatum(index_info_, slot_, executor_, values, nulls); });
-    if (!rows_.can_conflict(row)) return;
+    if (row.locator == skipped_) return;
+    bool is_indexed = false;
+    search_path_.hide_values([&] {
+      call_postgres([&] {
+        is_indexed = ExecQual(predicate_, context);
+        if (is_indexed) FormIndexDatum(index_info_, slot_, executor_, values, nulls);
+      });
+    });
+    if (!is_indexed || !rows_.can_conflict(row)) return;
     const IndexRow* other_row = rows_.find_conflict(row);
     if (other_row != nullptr) report_conflict(table_, index_, row, *other_row, action_);
     rows_.add_row(row);

@@ -4,11 +4,13 @@
 #include <span>
 
 #include "coordinator/catalog/row_visibility.h"
+#include "coordinator/query/evaluation_error.h"
 
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_cast.h"
 #include "catalog/pg_namespace_d.h"
 #include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
@@ -65,7 +67,28 @@ void refuse_temporary_type(const FormData_pg_type& type, Relation table) {
           errdetail("It has the name of another type, and the role may not read all rows."));
 }
 
-List* list_trusted_schemas(Relation table) {
+bool has_user_cast(const List* cast_type_oids, const FormData_pg_type& type) {
+  return list_member_oid(cast_type_oids, type.oid) ||
+         list_member_oid(cast_type_oids, type.typarray);
+}
+
+// `types` are those of untrusted owners.
+void refuse_types_with_code(List* types, Relation table) {
+  List* cast_type_oids = NIL;
+  visit_user_objects<FormData_pg_cast>(CastRelationId, CastOidIndexId, [&](auto& row) {
+    cast_type_oids = lappend_oid(lappend_oid(cast_type_oids, row.castsource), row.casttarget);
+  });
+  foreach_ptr(FormData_pg_type, type, types) {
+    if (type->typtype != TYPTYPE_DOMAIN && !has_user_cast(cast_type_oids, *type)) continue;
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("cannot check the indexes of table \"%s\" while the role controls type \"%s\"",
+                   RelationGetRelationName(table), NameStr(type->typname)),
+            errdetail("The type's constraints or casts could receive the values that a function of "
+                      "an index reads, and the role may not read all rows."));
+  }
+}
+
+List* list_trusted_schemas(Relation table, bool has_user_function) {
   List* schema_oids = fetch_search_path(true);
   const auto remove_schema = [&](Oid oid) { schema_oids = list_delete_oid(schema_oids, oid); };
   visit_user_objects<FormData_pg_proc>(ProcedureRelationId, ProcedureOidIndexId, [&](auto& row) {
@@ -93,16 +116,17 @@ List* list_trusted_schemas(Relation table) {
       remove_schema(type->typnamespace);
     }
   }
+  if (has_user_function && untrusted_types != NIL) refuse_types_with_code(untrusted_types, table);
   return schema_oids;
 }
 
 }  // namespace
 
-TrustedSearchPath::TrustedSearchPath(Relation table) {
+TrustedSearchPath::TrustedSearchPath(Relation table, bool has_user_function) {
   call_postgres([&] {
     if (can_read_all_rows(RelationGetRelid(table))) return;
     StringInfo path = makeStringInfo();
-    foreach_oid(schema_oid, list_trusted_schemas(table)) {
+    foreach_oid(schema_oid, list_trusted_schemas(table, has_user_function)) {
       if (isTempNamespace(schema_oid)) continue;
       appendStringInfo(path, "%s, ", quote_identifier(get_namespace_name(schema_oid)));
     }
@@ -112,6 +136,20 @@ TrustedSearchPath::TrustedSearchPath(Relation table) {
     set_config_option("search_path", path->data, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true,
                       0, false);
   });
+}
+
+void TrustedSearchPath::hide_values(absl::FunctionRef<void()> evaluate) const {
+  try {
+    evaluate();
+  } catch (const Error& error) {
+    if (settings_level_ == 0 || !is_evaluation_error(error)) throw;
+    call_postgres([&] {
+      ereport(ERROR, errcode(ERRCODE_DATA_EXCEPTION),
+              errmsg("the expression of an index failed with SQLSTATE %s for an existing row",
+                     error.get_info().sqlstate.c_str()),
+              errdetail("The message is omitted, because the role may not read all rows."));
+    });
+  }
 }
 
 TrustedSearchPath::~TrustedSearchPath() {

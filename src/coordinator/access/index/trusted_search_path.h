@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "postgres/postgres_objects.h"
 
 namespace mpp {
@@ -9,11 +11,18 @@ namespace mpp {
 // While this object exists, search_path therefore lacks the schemas in which the role has something
 // that could take the place of another role's function, operator or type. Other names resolve as
 // for the new row.
+//
+// A PL/pgSQL function keeps the types that its first call has found, whatever their later names.
+// If the index calls a user's function, the constructor therefore raises 42501 for a role with a
+// domain or a cast, and hide_values() removes the values from the errors of other types.
 class TrustedSearchPath {
  public:
-  explicit TrustedSearchPath(Relation table);
+  TrustedSearchPath(Relation table, bool has_user_function);
   TrustedSearchPath(const TrustedSearchPath&) = delete;
   ~TrustedSearchPath();
+
+  // Calls `evaluate`, which evaluates the index for existing rows.
+  void hide_values(absl::FunctionRef<void()> evaluate) const;
 
  private:
   int settings_level_ = 0;

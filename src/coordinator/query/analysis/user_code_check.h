@@ -1,8 +1,13 @@
 #pragma once
 
-#include "postgres/server.h"
+#include "coordinator/query/analysis/function_properties.h"
 
 namespace mpp {
+
+// Returns whether UserCode::kRefused refuses code with these properties.
+inline bool is_user_code(const FunctionProperties& code) {
+  return code.is_user_defined || code.may_run_query || code.effect != Effect::kNone;
+}
 
 // Enforces UserCode::kRefused. Called when the executor prepares a call of `function_oid`, which
 // includes the simplification of a constant expression. C-style code.

@@ -8,11 +8,11 @@
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/scan_plan.h"
+#include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
 
 extern "C" {
-#include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/planmain.h"
@@ -43,8 +43,7 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
   }
   // The query may not need to lock all members. If one becomes distributed meanwhile, it gets a
   // table scan.
-  List* member_oids =
-      call_postgres([&] { return find_all_inheritors(entry.relid, NoLock, nullptr); });
+  List* member_oids = call_postgres([&] { return list_inheritors(entry.relid); });
   foreach_oid(member_oid, member_oids) {
     if (may_be_distributed(member_oid, false) &&
         call_postgres([&] { return get_rel_relkind(member_oid); }) != RELKIND_PARTITIONED_TABLE) {

@@ -5,6 +5,10 @@
 #include "postgres/postgres_objects.h"
 #include "postgres/restricted_role_scope.h"
 
+extern "C" {
+#include "utils/acl.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -26,12 +30,18 @@ Oid find_copied_table(Query* query) {
 
 }  // namespace
 
-PlannedStmt* plan_table_copy_as_owner(Query* query, absl::FunctionRef<PlannedStmt*()> plan) {
+bool is_table_copy(Query* query) {
   const Oid table_oid = find_copied_table(query);
-  if (table_oid == InvalidOid || !call_cpp([&] { return may_be_distributed(table_oid, false); }))
-    return plan();
+  return table_oid != InvalidOid && call_cpp([&] { return may_be_distributed(table_oid, false); });
+}
+
+PlannedStmt* plan_table_copy_as_owner(Query* query, absl::FunctionRef<PlannedStmt*()> plan) {
+  if (!is_table_copy(query)) return plan();
+  const Oid table_oid = linitial_node(RangeTblEntry, query->rtable)->relid;
+  const Oid owner_oid = call_cpp([&] { return OpenRelation(table_oid)->rd_rel->relowner; });
+  if (!member_can_set_role(GetUserId(), owner_oid)) return plan();
   return call_cpp([&] {
-    const RestrictedRoleScope scope(OpenRelation(table_oid)->rd_rel->relowner, UserCode::kAllowed);
+    const RestrictedRoleScope scope(owner_oid, UserCode::kAllowed);
     return call_postgres(plan);
   });
 }

@@ -7,6 +7,7 @@
 #include "coordinator/query/analysis/random_seed.h"
 #include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/planning/detaching_partitions.h"
+#include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/stable_sorts.h"
@@ -76,7 +77,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
   if (is_distributed) {
     // A parallel worker has no connection to the data nodes.
     call.cursor_options &= ~CURSOR_OPT_PARALLEL_OK;
-    if (!is_query_pushdown_enabled()) {
+    if (!is_query_pushdown_enabled() && !is_table_copy(query)) {
       split.fallback_reason = "mpp.enable_query_pushdown is off";
     } else if (const DistributedSubplan* subplan =
                    query->commandType == CMD_SELECT ? try_distribute(query, &split.fallback_reason)
