@@ -22,10 +22,6 @@
 - **Several keys:** The independent test of writes found that the rows were sorted by the first key, such as
   `(tenant, uuid)`, although the chain was in `(tenant, position)`. A key whose last column is assigned now comes
   first, and then one whose last column is a number.
-- **Open:** An upsert from an unsorted table, and a volatile UPDATE whose key only a trigger sets, keep the lock
-  order and can get 23505. The key order needs all locks first. Every volatile UPDATE of a table with a BEFORE
-  trigger would then lock its rows before its function takes other locks, and could deadlock where PostgreSQL does not.
-  A descending chain gets 23505 if its keys cannot be predicted, or are in a heap partition, although a heap that was
-  filled in descending order accepts it. Without the new keys, no order suits both directions.
+- **Open:** [unpredictable_key_chain](unpredictable_key_chain.md).
 - **Data:** Rows that were moved wrongly cannot be recognized.
 - **Test:** `tests/writes/test_key_cycles.py`.

@@ -7,5 +7,8 @@
   owner may request.
 - **Fix:** None. [The fix that added this refusal](references_privilege_makes_table_logged.md) lists the alternatives: each
   loses rows, breaks the key, or puts another role's rows into the WAL.
+- **Tried and undone:** Converting the table without the check of its ownership. The key was accepted, and a role with only
+  `REFERENCES` again made another role's tables logged (`test_only_its_owner_makes_a_table_logged`). No safe fix exists while an
+  unlogged distributed table keeps its rows in a crash.
 - **Test:** `test_key_to_the_unlogged_table_of_another_role` in `tests/ddl/test_implicit_rewrites.py` is an expected failure.
 - **Cost:** None.

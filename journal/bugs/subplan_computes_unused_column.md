@@ -17,6 +17,8 @@
   that one placeholder in a set operation kept all filters from its other branches.
 - **Unreached subqueries:** A repetition evaluated the subqueries of its filters before the first row, which raised their
   errors and advanced their sequences. Its plan now reads each through a parameter that runs the initplan on demand.
+  Without an error of the view, PostgreSQL orders the conjuncts above it by their costs, so a cheap one can still precede a
+  correlation.
 - **Test:** `tests/queries/test_view_filters.py`, `tests/queries/test_random_view_filters.py`, and
   `test_unused_column_below_a_coordinator_join_raises_no_error` in
   `tests/queries/test_speculative_errors.py`.

@@ -14,9 +14,5 @@
   hashes its source even if the target is smaller, and gets a nested loop for small inputs that it cannot hash.
 - **Same mistake:** The independent test of writes found that sorted scans did not put heap partitions last, and that
   a volatile subquery in SET prevented the early locks of a key update whose filter had a harmless subquery.
-- **Open:** The plan's order remains if the source is sorted or has an effect, because the statement may rely on when
-  it is read, if its hash table needs several batches, and if the join would be quadratic (`volatile_join_compares_all_pairs`).
-  A statement that assigns a key, or inserts its deleted rows
-  again, and has a volatile condition locks in the order of that key, without which a chain of keys gets 23505 every
-  time. Locking all candidates first would wait for rows that PostgreSQL does not lock.
+- **Open:** [volatile_condition_lock_order](volatile_condition_lock_order.md).
 - **Test:** `tests/writes/test_row_read_ahead.py`.

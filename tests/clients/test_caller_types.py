@@ -1,4 +1,4 @@
-"""A type that a role has bound into a compiled PL/pgSQL function gives it no other role's access."""
+"""A type that a role has bound into a PL/pgSQL function gives it no access of another role."""
 
 import contextlib
 
@@ -76,7 +76,8 @@ def test_clone_runs_no_code_of_the_caller_as_the_owner(cluster, is_check_newer):
 def test_index_check_passes_no_hidden_value_to_the_caller(cluster, options):
     cluster.execute(f"""
         CREATE TABLE users (email text) {options}; GRANT INSERT ON users TO analyst;
-        CREATE UNIQUE INDEX ON users (normalize_text(email)); INSERT INTO users VALUES ('hidden')""")
+        CREATE UNIQUE INDEX ON users (normalize_text(email));
+        INSERT INTO users VALUES ('hidden')""")
     session, calls = open_analyst_session(cluster)
     with contextlib.suppress(errors.InsufficientPrivilege):
         session.execute("INSERT INTO public.users VALUES ('new')")
