@@ -6,6 +6,6 @@
 
 **Cause.** It paired its new snapshot with the partitions of the old plan, and rows had moved to a new one.
 
-**Fix.** A plan with a partitioned table or an inheritance parent keeps its snapshot, and so fails with 40001.
+**Fix.** The query is planned again with the new snapshot; see [waiting_utility_query_fails](waiting_utility_query_fails.md).
 
 **Test.** `tests/ddl/test_renewed_snapshots.py`.

@@ -1,13 +1,14 @@
-# A timeout that an exception block handles fails the COMMIT (open)
+# A timeout that an exception block handled failed the COMMIT
 
 **Found by** the independent test of the fixes for foreign tables and snapshots.
 
-**Symptom.** After an `UPDATE` and a block with `EXCEPTION WHEN query_canceled`, the `COMMIT` fails with 57014.
+**Symptom.** After an `UPDATE` and a block with `EXCEPTION WHEN query_canceled`, the `COMMIT` failed with 57014.
 
-**Cause.** The block's query awaits the deferred write. No hook precedes a PL/pgSQL block, as one does `SAVEPOINT`.
+**Cause.** The block's query awaited the deferred write, and a buffer kept each exception, so that no handler hides a lost write.
 
-**Fix.** None has been tried. The wait could be resumed, unless it was interrupted between a conflict and the write's
-repetition.
+**Fix.** A buffer that has sent all its rows does not keep a cancel that interrupts the wait for a reply. Its next flush resumes that wait.
+Every other error is still kept.
 
-**Test.** `tests/transactions/test_interrupted_statements.py`:
-`test_timeout_in_an_exception_block_keeps_earlier_writes`, an expected failure.
+**Cost.** None.
+
+**Test.** `tests/transactions/test_interrupted_statements.py`: `test_timeout_in_an_exception_block_keeps_earlier_writes`.

@@ -1,12 +1,16 @@
-# Some statements fail with 40001 after they wait for a rewrite (open)
+# Some statements failed with 40001 after they waited for a rewrite
 
 **Found by** the independent test of the fixes for foreign tables and snapshots.
 
-**Symptom.** At READ COMMITTED, `CREATE TABLE AS`, `EXECUTE`, `DECLARE` and a query in a `STABLE` function fail, and so
-do `COPY` and `REFRESH` of a table with children. PostgreSQL returns the rows.
+**Symptom.** At READ COMMITTED, `CREATE TABLE AS`, `EXECUTE`, `DECLARE`, `EXPLAIN ANALYZE` and a query in a `STABLE` function failed, and so
+did `COPY` and `REFRESH` of a table with children. PostgreSQL returns the rows.
 
 **Cause.** They take their snapshot before they lock a relation, and it does not see the new storage.
 
-**Fix.** None has been tried. The statement would have to be planned again with its new snapshot.
+**Fix.** These utility statements run with a copy of their snapshot. If the plan, which holds all locks, reads a newer storage, the planner
+hook replaces that copy and plans again. A query in a `STABLE` function gets the latest snapshot if it reads only refreshed materialized
+views, whose rows PostgreSQL shows to every snapshot. [Its other cases are open](stable_function_waits_for_rewrite.md).
 
-**Test.** `tests/ddl/test_waiting_utility_queries.py`, with expected failures.
+**Cost.** One copy of the query tree in each of these statements, and a second planning after such a wait.
+
+**Test.** `tests/ddl/test_waiting_utility_queries.py`, `tests/ddl/test_renewed_snapshots.py`.

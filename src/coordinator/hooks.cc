@@ -159,8 +159,10 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
                             ParamListInfo parameters) {
   prepare_past_planning();
   return plan_with_replay_exemption(query, [&] {
-    return plan_with_consistent_members(query, [&](Query* attempted_query) {
-      return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
+    return plan_with_current_storages(query, [&](Query* current_query) {
+      return plan_with_consistent_members(current_query, [&](Query* attempted_query) {
+        return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
+      });
     });
   });
 }
@@ -196,7 +198,7 @@ bool check_permissions(List* range_table, List* permissions, bool should_report_
 
 void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
-  renew_outdated_snapshot(query);
+  show_refreshed_rows(query);
   register_held_snapshots();
   prepare_past_query(*query);
   note_partition_reads(*query);
@@ -303,11 +305,13 @@ void explain_node(PlanState* node, List* ancestors, const char* relationship, co
   explain_modification(node, explain);
 }
 
-void run_postgres_utility(UtilityCall call) {
-  run_with_statement_snapshot([&] {
-    get_hook_or(previous_hooks.process_utility, standard_ProcessUtility)(
-        call.plan, call.query_text, call.is_read_only_tree, call.context, call.parameters,
-        call.environment, call.receiver, call.completion);
+void run_postgres_utility(UtilityCall original_call) {
+  run_with_renewable_snapshot(original_call, [](UtilityCall call) {
+    run_with_statement_snapshot([&] {
+      get_hook_or(previous_hooks.process_utility, standard_ProcessUtility)(
+          call.plan, call.query_text, call.is_read_only_tree, call.context, call.parameters,
+          call.environment, call.receiver, call.completion);
+    });
   });
   // SET TRANSACTION SNAPSHOT installs a snapshot that may be older than the floor.
   register_held_snapshots();
@@ -318,16 +322,22 @@ void run_table_ddl(UtilityCall call) {
       call, [](UtilityCall last_call) { record_column_rename(last_call, run_postgres_utility); });
 }
 
-void run_adapted_utility(UtilityCall original_call) {
-  adapt_restored_statement(original_call, [](UtilityCall adapted_call) {
-    run_copy_statement(adapted_call, [](UtilityCall call) {
-      adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-        run_view_creation(ddl_call, [](UtilityCall other_call) {
-          run_partition_ddl(other_call,
-                            [](UtilityCall last_call) { run_copy_ddl(last_call, run_table_ddl); });
-        });
+void run_copy_or_ddl(UtilityCall original_call) {
+  run_copy_statement(original_call, [](UtilityCall call) {
+    adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
+      run_view_creation(ddl_call, [](UtilityCall other_call) {
+        run_partition_ddl(other_call,
+                          [](UtilityCall last_call) { run_copy_ddl(last_call, run_table_ddl); });
       });
     });
+  });
+}
+
+void run_adapted_utility(UtilityCall original_call) {
+  adapt_restored_statement(original_call, [](UtilityCall call) {
+    // An export may not reach run_postgres_utility().
+    if (!IsA(call.plan->utilityStmt, CopyStmt)) return run_copy_or_ddl(call);
+    run_with_renewable_snapshot(call, run_copy_or_ddl);
   });
 }
 

@@ -1,6 +1,5 @@
-"""A COPY or REFRESH that renews its snapshot misses no row of a newly attached partition."""
+"""A utility statement that renews its snapshot misses no row of a newly attached partition."""
 
-import psycopg
 import pytest
 
 from harness import wait_until
@@ -13,12 +12,13 @@ QUERY = "SELECT id FROM sales UNION ALL SELECT id FROM returns"
     ("access_method", "blocking_statement"),
     [
         ("mpp", "ALTER TABLE returns_all ADD PRIMARY KEY (id)"),
+        ("mpp", "ALTER TABLE returns_all SET ACCESS METHOD heap"),
         ("mpp", "LOCK returns_all"),
         ("heap", "ALTER TABLE returns_all ADD PRIMARY KEY (id)"),
     ],
-    ids=["rewrite", "lock_control", "heap_control"],
+    ids=["rewrite", "conversion", "lock_control", "heap_control"],
 )
-@pytest.mark.parametrize("statement_kind", ["copy", "refresh"])
+@pytest.mark.parametrize("statement_kind", ["copy", "refresh", "declare", "execute"])
 def test_rows_that_move_to_a_new_partition_during_the_wait(
     connect, connection, statement_kind, access_method, blocking_statement
 ):
@@ -32,11 +32,17 @@ def test_rows_that_move_to_a_new_partition_during_the_wait(
         INSERT INTO sales SELECT generate_series(1, 300), 2026;
         CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM ({QUERY})""")
     reader, blocker = connect(), connect()
+    reader.execute(f"PREPARE read_ids AS {QUERY}; EXECUTE read_ids")
 
     def count_rows():
         if statement_kind == "refresh":
             reader.execute("REFRESH MATERIALIZED VIEW total")
             return reader.execute("TABLE total").fetchone()[0]
+        if statement_kind == "declare":
+            reader.execute(f"DECLARE ids CURSOR WITH HOLD FOR {QUERY}")
+            return reader.execute("FETCH ALL ids").rowcount
+        if statement_kind == "execute":
+            return reader.execute("EXECUTE read_ids").rowcount
         with reader.cursor().copy(f"COPY ({QUERY}) TO STDOUT") as copy:
             return len(list(copy.rows()))
 
@@ -48,5 +54,4 @@ def test_rows_that_move_to_a_new_partition_during_the_wait(
     connection.execute("UPDATE sales SET year = 2027 WHERE id > 100")
     blocker.execute("COMMIT")
     # Every snapshot has 300 rows.
-    if not isinstance(future.exception(), psycopg.errors.SerializationFailure):
-        assert future.result() == 300
+    assert future.result() == 300

@@ -7,19 +7,27 @@ from harness import wait_until
 from harness.accounts import run_in_background
 
 OLD_SNAPSHOT = pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.SerializationFailure, reason="the snapshot precedes the lock"
+    strict=True, raises=psycopg.errors.SerializationFailure, reason="the caller has the snapshot"
 )
 STATEMENTS = {
     "create_table_as": ["CREATE TABLE result AS TABLE total", "TABLE result"],
     "execute": ["EXECUTE read_total"],
     "declare": ["BEGIN", "DECLARE report CURSOR FOR TABLE total", "FETCH report"],
+    "explain": ["EXPLAIN ANALYZE CREATE TABLE result AS TABLE total", "TABLE result"],
+    "create_table_as_execute": ["CREATE TABLE result AS EXECUTE read_total", "TABLE result"],
     "stable_function": ["SELECT get_total()"],
+    "stable_sql_function": ["SELECT get_sql_total()"],
+    "stable_join": ["SELECT get_joined_total()"],
 }
+CASES = [
+    pytest.param(method, kind, marks=[OLD_SNAPSHOT] * ((method, kind) == ("mpp", "stable_join")))
+    for method in ("mpp", "heap")
+    for kind in STATEMENTS
+]
 
 
 # PostgreSQL's heap is the control.
-@pytest.mark.parametrize("access_method", [pytest.param("mpp", marks=OLD_SNAPSHOT), "heap"])
-@pytest.mark.parametrize("statement_kind", STATEMENTS)
+@pytest.mark.parametrize(("access_method", "statement_kind"), CASES)
 def test_query_that_waits_for_a_refresh(connect, connection, access_method, statement_kind):
     connection.execute(f"""
         CREATE TABLE source AS SELECT generate_series(1, 300) AS id;
@@ -27,6 +35,9 @@ def test_query_that_waits_for_a_refresh(connect, connection, access_method, stat
         CREATE VIEW total AS SELECT count(*) FROM model;
         CREATE FUNCTION get_total() RETURNS bigint STABLE LANGUAGE plpgsql
             AS 'BEGIN RETURN (TABLE total); END';
+        CREATE FUNCTION get_sql_total() RETURNS bigint STABLE LANGUAGE sql AS 'TABLE total';
+        CREATE FUNCTION get_joined_total() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM model JOIN source USING (id)); END';
         DELETE FROM source WHERE id > 200""")
     reader = connect()
     reader.execute("PREPARE read_total AS TABLE total")

@@ -45,14 +45,20 @@ def test_queued_read_survives_the_growth_from_one_node(start_cluster):
     assert result.result(120).fetchone() == (1_000_000,)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.QueryCanceled, reason="the block awaits the earlier write"
+@pytest.mark.parametrize(
+    ("writes", "expected_sum"),
+    [
+        ("UPDATE accounts SET balance = balance + 1 WHERE id = 1", 1),
+        ("UPDATE accounts SET balance = balance + 1 WHERE id = 1;" * 3, 3),
+        ("UPDATE accounts SET balance = 1 WHERE id < 5; DELETE FROM accounts WHERE id < 2", 3),
+    ],
+    ids=["update", "several_updates", "deletion"],
 )
-def test_timeout_in_an_exception_block_keeps_earlier_writes(start_cluster):
+def test_timeout_in_an_exception_block_keeps_earlier_writes(start_cluster, writes, expected_sum):
     cluster = start_cluster(2, {"mpp.peer_timeout": "5min"})
     create_accounts(cluster)
     connection = cluster.connect(autocommit=False)
-    connection.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+    connection.execute(writes)
     with ExitStack() as pauses:
         for node in cluster.data_nodes:
             pauses.enter_context(node.pause())
@@ -63,4 +69,4 @@ def test_timeout_in_an_exception_block_keeps_earlier_writes(start_cluster):
             SET LOCAL statement_timeout = 0"""
         )
     connection.commit()
-    assert cluster.fetch_value("SELECT sum(balance) FROM accounts") == 1
+    assert cluster.fetch_value("SELECT sum(balance) FROM accounts") == expected_sum

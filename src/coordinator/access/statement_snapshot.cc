@@ -1,57 +1,137 @@
 #include "coordinator/access/statement_snapshot.h"
 
+#include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/query/analysis/postgres_tree.h"
 #include "postgres/postgres_objects.h"
 #include "storage/storage_id.h"
 
 extern "C" {
 #include "access/xact.h"
-#include "catalog/pg_inherits.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
 namespace {
 
-bool reads_newer_storage(const QueryDesc& query) {
-  foreach_node(RangeTblEntry, entry, query.plannedstmt->rtable) {
-    if (entry->rtekind != RTE_RELATION || !RELKIND_HAS_STORAGE(entry->relkind) ||
-        !may_be_distributed(entry->relid, false)) {
-      continue;
-    }
-    const StorageId storage_id =
-        describe_table(OpenRelation(entry->relid).get())->schema.storage_id;
-    if (!is_finished_in_snapshot(get_creator_gxid(storage_id), query.snapshot)) return true;
+// The locks of an attempt stay, so only a new partition can make another attempt necessary.
+constexpr int kMaxRenewalCount = 10;
+
+struct RenewableSnapshot {
+  Snapshot snapshot = nullptr;
+  int transaction_level = 0;
+};
+
+// Empty while the planner runs, so that a nested call does not renew it behind the outer one.
+RenewableSnapshot renewable;
+
+bool plans_query(Node* statement) {
+  switch (nodeTag(statement)) {
+    case T_CopyStmt:
+      return !as<CopyStmt>(statement)->is_from;
+    case T_CreateTableAsStmt:
+    case T_DeclareCursorStmt:
+    case T_ExecuteStmt:
+    case T_ExplainStmt:
+    case T_RefreshMatViewStmt:
+      return true;
+    default:
+      return false;
   }
-  return false;
 }
 
-// C-style code. The plan may lack a child to which rows have moved since the old snapshot.
-bool may_read_children(const QueryDesc& query) {
-  foreach_node(RangeTblEntry, entry, query.plannedstmt->rtable) {
-    if (entry->rtekind == RTE_RELATION &&
-        (entry->relkind == RELKIND_PARTITIONED_TABLE || has_subclass(entry->relid))) {
+// An executor or a portal would have registered the snapshot, or pushed it again.
+bool can_renew_active_snapshot() {
+  return renewable.snapshot != nullptr && ActiveSnapshotSet() &&
+         GetActiveSnapshot() == renewable.snapshot && renewable.snapshot->active_count == 1 &&
+         renewable.snapshot->regd_count == 0 &&
+         renewable.transaction_level == GetCurrentTransactionNestLevel();
+}
+
+bool has_newer_storage(Oid table_oid, Snapshot snapshot) {
+  const OpenRelation table(table_oid);
+  if (!is_distributed_table(table.get())) return is_converted_after(table.get(), snapshot);
+  const StorageId storage_id = describe_table(table.get())->schema.storage_id;
+  return !is_finished_in_snapshot(get_creator_gxid(storage_id), snapshot);
+}
+
+bool reads_newer_storage(const PlannedStmt& plan, Snapshot snapshot) {
+  foreach_node(RangeTblEntry, entry, plan.rtable) {
+    if (entry->rtekind == RTE_RELATION && RELKIND_HAS_STORAGE(entry->relkind) &&
+        has_newer_storage(entry->relid, snapshot)) {
       return true;
     }
   }
   return false;
 }
 
+bool reads_only_refreshed_views(const PlannedStmt& plan, Snapshot snapshot) {
+  bool has_view = false;
+  foreach_node(RangeTblEntry, entry, plan.rtable) {
+    if (entry->rtekind != RTE_RELATION) continue;
+    if (entry->relkind != RELKIND_MATVIEW ||
+        !call_cpp([&] { return has_newer_storage(entry->relid, snapshot); }))
+      return false;
+    has_view = true;
+  }
+  // A plan has such an item for each user-defined function, which might read a table.
+  foreach_node(PlanInvalItem, item, plan.invalItems) {
+    if (item->cacheId == PROCOID) return false;
+  }
+  return has_view;
+}
+
+void push_renewable_snapshot(Snapshot source) {
+  PushCopiedSnapshot(source);
+  renewable = {GetActiveSnapshot(), GetCurrentTransactionNestLevel()};
+}
+
 }  // namespace
 
-void renew_outdated_snapshot(QueryDesc* query) {
-  const CommandDest destination = query->dest->mydest;
-  if ((destination != DestCopyOut && destination != DestTransientRel) ||
-      IsolationUsesXactSnapshot() || is_reading_past() ||
-      !call_cpp([&] { return reads_newer_storage(*query); }) || may_read_children(*query)) {
+void run_with_renewable_snapshot(UtilityCall call, UtilityStage next_stage) {
+  if (!plans_query(call.plan->utilityStmt) || IsolationUsesXactSnapshot() || !ActiveSnapshotSet())
+    return next_stage(call);
+  const RenewableSnapshot outer = renewable;
+  push_renewable_snapshot(GetActiveSnapshot());
+  PG_TRY();
+  {
+    next_stage(call);
+  }
+  PG_FINALLY();
+  {
+    renewable = outer;
+  }
+  PG_END_TRY();
+  PopActiveSnapshot();
+}
+
+PlannedStmt* plan_with_current_storages(Query* query,
+                                        absl::FunctionRef<PlannedStmt*(Query*)> plan) {
+  for (int count = 0; count < kMaxRenewalCount && can_renew_active_snapshot(); ++count) {
+    const RenewableSnapshot current = std::exchange(renewable, {});
+    // The planner changes its input.
+    PlannedStmt* statement = plan(std::exchange(query, copy_node(query)));
+    renewable = current;
+    if (is_reading_past() || !can_renew_active_snapshot() ||
+        !call_cpp([&] { return reads_newer_storage(*statement, current.snapshot); })) {
+      return statement;
+    }
+    PopActiveSnapshot();
+    push_renewable_snapshot(GetTransactionSnapshot());
+  }
+  return plan(query);
+}
+
+void show_refreshed_rows(QueryDesc* query) {
+  if (query->snapshot == InvalidSnapshot || IsolationUsesXactSnapshot() || is_reading_past() ||
+      IsInParallelMode() || !reads_only_refreshed_views(*query->plannedstmt, query->snapshot)) {
     return;
   }
-  // Both statements have pushed a copy of their snapshot for this query.
-  PopActiveSnapshot();
-  PushCopiedSnapshot(GetTransactionSnapshot());
-  UnregisterSnapshot(query->snapshot);
-  query->snapshot = RegisterSnapshot(GetActiveSnapshot());
+  Snapshot latest = RegisterSnapshot(GetLatestSnapshot());
+  latest->curcid = query->snapshot->curcid;
+  UnregisterSnapshot(std::exchange(query->snapshot, latest));
 }
 
 }  // namespace mpp

@@ -93,14 +93,17 @@ void note_outdated_conversion(Oid table_oid, const SnapshotData& outdated_snapsh
   own_conversions.try_emplace(table_oid, call_postgres(GetCurrentTransactionId), outdated_snapshot);
 }
 
-void check_conversion_is_visible(Relation relation, Snapshot snapshot) {
+bool is_converted_after(Relation relation, Snapshot snapshot) {
   if (relation->rd_id < FirstNormalObjectId || relation->rd_tableam == nullptr ||
       is_distributed_table(relation) || snapshot == nullptr ||
       snapshot->snapshot_type != SNAPSHOT_MVCC) {
-    return;
+    return false;
   }
-  if (call_postgres([&] { return is_older_than_conversion(relation, snapshot); }))
-    throw_outdated_snapshot(relation);
+  return call_postgres([&] { return is_older_than_conversion(relation, snapshot); });
+}
+
+void check_conversion_is_visible(Relation relation, Snapshot snapshot) {
+  if (is_converted_after(relation, snapshot)) throw_outdated_snapshot(relation);
 }
 
 void check_conversions_are_visible(const EState& executor) {

@@ -13,7 +13,9 @@ namespace mpp {
 // that the conversion copies.
 void note_outdated_conversion(Oid table_oid, const SnapshotData& outdated_snapshot);
 
-// Throws kSerializationFailure if the relation has become a heap table after `snapshot`.
+// Returns whether the relation has become a heap table after `snapshot`.
+bool is_converted_after(Relation relation, Snapshot snapshot);
+// Throws kSerializationFailure in that case.
 void check_conversion_is_visible(Relation relation, Snapshot snapshot);
 
 // The same for each table that the started executor reads.

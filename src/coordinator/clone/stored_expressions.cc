@@ -88,6 +88,7 @@ void store_check(Relation table, const ConstraintDefinition& definition, Node* e
   constraint->conname = pstrdup(definition.name.c_str());
   constraint->cooked_expr = nodeToString(expression);
   constraint->is_enforced = definition.is_enforced;
+  constraint->is_no_inherit = !definition.is_inherited_by_children;
   constraint->initially_valid = is_validated;
   constraint->skip_validation = true;
   AddRelationNewConstraints(table, NIL, lappend(NIL, constraint), /*allow_merge=*/false,

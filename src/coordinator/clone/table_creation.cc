@@ -71,11 +71,15 @@ std::string format_constraint(const TableDefinition& table,
                               const ConstraintDefinition& constraint) {
   const std::string columns = format_columns(table, constraint.columns);
   if (constraint.kind == CONSTRAINT_NOTNULL)
-    return fmt::format("NOT NULL {}{}", columns, constraint.is_validated ? "" : " NOT VALID");
+    return fmt::format("NOT NULL {}{}{}", columns,
+                       constraint.is_inherited_by_children ? "" : " NO INHERIT",
+                       constraint.is_validated ? "" : " NOT VALID");
+  const std::string included_columns = format_columns(table, constraint.included_columns);
   const char* unique = constraint.are_nulls_distinct ? "UNIQUE" : "UNIQUE NULLS NOT DISTINCT";
-  return fmt::format("{} ({}{}){}{}",
+  return fmt::format("{} ({}{}){}{}{}",
                      constraint.kind == CONSTRAINT_PRIMARY ? "PRIMARY KEY" : unique, columns,
                      constraint.has_period ? " WITHOUT OVERLAPS" : "",
+                     included_columns.empty() ? "" : " INCLUDE (" + included_columns + ")",
                      constraint.is_deferrable ? " DEFERRABLE" : "",
                      constraint.is_deferred ? " INITIALLY DEFERRED" : "");
 }

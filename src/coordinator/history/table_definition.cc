@@ -93,40 +93,48 @@ void read_columns(Oid table_oid, Snapshot snapshot, TableDefinition& table) {
 void read_constraints(Oid table_oid, Snapshot snapshot, TableDefinition& table) {
   constexpr char kKinds[] = {CONSTRAINT_NOTNULL, CONSTRAINT_CHECK, CONSTRAINT_PRIMARY,
                              CONSTRAINT_UNIQUE};
-  std::map<Oid, bool> are_nulls_equal_by_index;
-  for (HeapTuple row : CatalogRows(IndexRelationId, IndexIndrelidIndexId, Anum_pg_index_indrelid,
-                                   table_oid, snapshot)) {
+  std::map<Oid, const FormData_pg_index*> indexes;
+  const CatalogRows index_rows(IndexRelationId, IndexIndrelidIndexId, Anum_pg_index_indrelid,
+                               table_oid, snapshot);
+  for (HeapTuple row : index_rows) {
     const auto& index = get_form<FormData_pg_index>(row);
-    are_nulls_equal_by_index[index.indexrelid] = index.indnullsnotdistinct;
+    indexes[index.indexrelid] = &index;
   }
   const CatalogRows constraints(ConstraintRelationId, ConstraintRelidTypidNameIndexId,
                                 Anum_pg_constraint_conrelid, table_oid, snapshot);
   for (HeapTuple row : constraints) {
     const auto& constraint = get_form<FormData_pg_constraint>(row);
-    const auto index = are_nulls_equal_by_index.extract(
+    const auto index = indexes.extract(
         constraint.contype == CONSTRAINT_FOREIGN ? InvalidOid : constraint.conindid);
     if (std::ranges::count(kKinds, constraint.contype) == 0) {
       add_omitted_object(table, "constraint", constraint.conname);
       continue;
     }
-    ConstraintDefinition& definition = table.constraints.emplace_back(
-        ConstraintDefinition{.name = NameStr(constraint.conname),
-                             .kind = static_cast<uint8_t>(constraint.contype),
-                             .expression = constraints.read_bytes(row, Anum_pg_constraint_conbin),
-                             .are_nulls_distinct = index.empty() || !index.mapped(),
-                             .creator_gxid = get_inserter_gxid(row),
-                             .is_validated = constraint.convalidated,
-                             .is_enforced = constraint.conenforced,
-                             .is_deferrable = constraint.condeferrable,
-                             .is_deferred = constraint.condeferred,
-                             .has_period = constraint.conperiod});
+    ConstraintDefinition& definition = table.constraints.emplace_back(ConstraintDefinition{
+        .name = NameStr(constraint.conname),
+        .kind = static_cast<uint8_t>(constraint.contype),
+        .expression = constraints.read_bytes(row, Anum_pg_constraint_conbin),
+        .are_nulls_distinct = index.empty() || !index.mapped()->indnullsnotdistinct,
+        .creator_gxid = get_inserter_gxid(row),
+        .is_validated = constraint.convalidated,
+        .is_enforced = constraint.conenforced,
+        .is_deferrable = constraint.condeferrable,
+        .is_deferred = constraint.condeferred,
+        .has_period = constraint.conperiod,
+        // PostgreSQL marks each key as NO INHERIT.
+        .is_inherited_by_children = !index.empty() || !constraint.connoinherit});
+    if (!index.empty()) {
+      const int16* numbers = &index.mapped()->indkey.values[0];
+      definition.included_columns.assign(numbers + index.mapped()->indnkeyatts,
+                                         numbers + index.mapped()->indnatts);
+    }
     if (constraint.contype == CONSTRAINT_CHECK) continue;
     const std::string key = constraints.read_bytes(row, Anum_pg_constraint_conkey);
     ArrayType* array = call_postgres([&] { return make_array(key); });
     const auto* numbers = reinterpret_cast<const ColumnNumber*>(ARR_DATA_PTR(array));
     definition.columns.assign(numbers, numbers + ARR_DIMS(array)[0]);
   }
-  for (const Oid index_oid : std::views::keys(are_nulls_equal_by_index)) {
+  for (const Oid index_oid : std::views::keys(indexes)) {
     if (const FormData_pg_class* index = find_relation_row(index_oid, snapshot))
       add_omitted_object(table, "index", index->relname);
   }
@@ -191,6 +199,10 @@ std::string serialize_definition(TableDefinition definition) {
   if (get_cluster_version() < kFullDefinitionVersion) {
     for (ColumnDefinition& column : definition.columns) column.field_modifiers.reset();
     std::erase_if(definition.constraints, std::not_fn(&ConstraintDefinition::is_plain));
+    for (ConstraintDefinition& constraint : definition.constraints) {
+      constraint.is_inherited_by_children = true;
+      constraint.included_columns.clear();
+    }
     definition.omitted_objects.clear();
   }
   return serialize(definition);

@@ -53,6 +53,9 @@ struct ConstraintDefinition {
   bool is_deferred = false;
   // The last column of the key is WITHOUT OVERLAPS.
   bool has_period = false;
+  bool is_inherited_by_children = true;
+  // Those of INCLUDE.
+  std::vector<ColumnNumber> included_columns;
 
   [[nodiscard]] bool is_plain() const { return is_validated && !is_deferrable && !has_period; }
 };

@@ -185,7 +185,9 @@ WriteRowsReply TableWriter::take_reply(PendingWrite& write) {
 
 void TableWriter::await_reply(PendingWrite& write) {
   while (write.reply || write.shared_reply) {
+    is_awaiting_reply_ = true;
     WriteRowsReply reply = take_reply(write);
+    is_awaiting_reply_ = false;
     if (reply.blocking_gxid != kInvalidGxid) {
       wait_for_writer(reply.blocking_gxid, write.node_index);
       send_request(write);

@@ -48,7 +48,7 @@ enum class DuplicateKeyAction {
 
 // Keeps at most one request in flight per shard, because a request that meets an undecided key is
 // sent again and must not be overtaken. After an exception, the writer may only be destroyed, and
-// its subtransaction must abort.
+// its subtransaction must abort, unless can_resume().
 class TableWriter {
  public:
   // Writes in the current subtransaction.
@@ -68,6 +68,9 @@ class TableWriter {
   void start_flush(std::span<const NodeIndex> node_indexes);
   // Returns whether the current role is the one for which conflicts are reported.
   [[nodiscard]] bool has_current_role() const { return role_oid_ == GetUserId(); }
+  // Returns whether the last call ended in a wait for a reply. If a cancel has interrupted that
+  // wait within finish(), and there were no node buffers, finish() may be called again.
+  [[nodiscard]] bool can_resume() const { return is_awaiting_reply_; }
   // Returns whether finish() has a request to send.
   [[nodiscard]] bool has_node_buffers() const { return !buffering_nodes_.empty(); }
 
@@ -120,6 +123,7 @@ class TableWriter {
   std::set<NodeIndex> buffering_nodes_;
   std::vector<PendingWrite> flushes_;
   std::optional<DuplicateKey> duplicate_key_;
+  bool is_awaiting_reply_ = false;
 };
 
 // Raises PostgreSQL's error for a duplicate in the index `key.key_id` of the table.

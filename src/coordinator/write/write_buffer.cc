@@ -103,9 +103,11 @@ class WriteBuffer {
   }
 
   // A flush may run inside a later subtransaction, whose handler may catch the error. The failure
-  // is therefore repeated until this buffer's own subtransaction aborts.
+  // is therefore repeated until this buffer's own subtransaction aborts. A cancel of the mere
+  // wait for an acknowledgement loses nothing.
   void send_changes(bool is_last) {
     if (failure_) throw Error(*failure_);
+    const bool only_waits = has_sent_last_request();
     try {
       RowChanges changes = std::exchange(changes_, {});
       changes.rows = builder_.finish();
@@ -118,6 +120,11 @@ class WriteBuffer {
       next_measured_row_count_ = 0;
       writer_.write(std::move(changes));
       if (is_last) writer_.finish();
+    } catch (const PostgresError& error) {
+      if (!only_waits || !writer_.can_resume() ||
+          error.get_info().sqlstate != sqlstate::kQueryCanceled)
+        failure_ = describe_current_exception();
+      throw;
     } catch (...) {
       failure_ = describe_current_exception();
       throw;
