@@ -210,6 +210,7 @@ def test_only_reporting_functions_are_callable(analyst):
     assert {name for (name,) in functions} == {
         "advance_view",
         "advise_views",
+        "check_ctid_bound",
         "clone_table",
         "fold_view",
     }
