@@ -71,12 +71,40 @@ def test_autovacuum_keeps_an_orphan_during_an_outage(start_cluster):
     wait_until(lambda: not monitor.execute(STORED_BYTES).fetchone()[0])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the catalog names its storage")
-def test_dropped_database_frees_an_orphaned_temporary_table(start_cluster):
+@pytest.mark.parametrize("preparation", ["SELECT", "VACUUM FULL pg_class, pg_seclabel"])
+def test_dropped_database_frees_an_orphaned_temporary_table(start_cluster, preparation):
     cluster = start_cluster(1, {"autovacuum": "off"})
     cluster.execute("CREATE DATABASE staging")
-    cluster.connect(dbname="staging").execute(f"CREATE TEMP TABLE scratch AS {ROWS}")
+    session = cluster.connect(dbname="staging")
+    session.execute(preparation)
+    session.execute(f"CREATE TEMP TABLE scratch AS {ROWS}")
     cluster.coordinator.kill()
     cluster.start()
+    survivor = cluster.connect()
+    survivor.execute("CREATE TEMP TABLE notes AS SELECT 1 AS id")
     cluster.execute("DROP DATABASE staging")
-    wait_until(lambda: not cluster.fetch_value(STORED_BYTES), timeout=10)
+    assert survivor.execute("TABLE notes").fetchall() == [(1,)]
+    survivor.execute("DROP TABLE notes")
+    wait_until(lambda: not cluster.fetch_value(STORED_BYTES))
+
+
+def test_failed_drop_keeps_the_temporary_tables_of_a_database(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE DATABASE staging")
+    session = cluster.connect(dbname="staging")
+    session.execute(f"CREATE TEMP TABLE scratch AS {ROWS}; TRUNCATE scratch")
+    session.execute(f"INSERT INTO scratch {ROWS}")
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        cluster.execute("DROP DATABASE staging")
+    assert session.execute("SELECT count(*) FROM scratch").fetchall() == [(20000,)]
+    cluster.execute("DROP DATABASE staging (FORCE)")
+    wait_until(lambda: not cluster.fetch_value(STORED_BYTES))
+
+
+def test_database_without_its_catalog_can_be_dropped(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE DATABASE staging STRATEGY file_copy")
+    oid = cluster.fetch_value("SELECT oid FROM pg_database WHERE datname = 'staging'")
+    (cluster.coordinator.data_directory / f"base/{oid}/pg_filenode.map").unlink()
+    cluster.execute("DROP DATABASE staging")
+    assert "could not list the temporary tables" in cluster.coordinator.read_log()

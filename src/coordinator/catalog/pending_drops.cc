@@ -5,8 +5,12 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "common/small_file.h"
+#include "coordinator/catalog/database_catalog.h"
+#include "coordinator/catalog/storage_file.h"
 #include "postgres/error_boundary.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -51,6 +55,25 @@ void write_deferred_storages(Oid schema_oid, const char* text) {
   });
 }
 
+// A crash removes the files of temporary tables, so only the catalog names their storages. A
+// database whose catalog is damaged must still be dropped.
+std::vector<StorageId> list_temporary_storages(Oid database_oid) {
+  std::vector<SchemaLabel> labels;
+  try {
+    run_in_subtransaction([&] { labels = read_schema_labels(database_oid); });
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate == sqlstate::kQueryCanceled) throw;
+    write_log(fmt::format("could not list the temporary tables of database {}: {}", database_oid,
+                          error.get_info().message));
+  }
+  std::vector<StorageId> storage_ids;
+  for (const auto& [provider, text] : labels) {
+    if (provider == kDeferredProvider || provider.starts_with(kTemporaryStorageProvider))
+      std::ranges::copy(parse_ids(text), std::back_inserter(storage_ids));
+  }
+  return storage_ids;
+}
+
 }  // namespace
 
 std::vector<StorageId> record_database_storages(Oid database_oid,
@@ -59,6 +82,7 @@ std::vector<StorageId> record_database_storages(Oid database_oid,
   remove_files_of_dropped_databases();
   const fs::path path = fs::path(kDatabaseDirectory) / std::to_string(database_oid);
   std::ranges::copy(parse_ids(read_small_file(path).value_or("")), std::back_inserter(storage_ids));
+  std::ranges::copy(list_temporary_storages(database_oid), std::back_inserter(storage_ids));
   std::ranges::sort(storage_ids);
   storage_ids.erase(std::ranges::unique(storage_ids).begin(), storage_ids.end());
   if (!storage_ids.empty()) write_small_file(path, format_ids(storage_ids));

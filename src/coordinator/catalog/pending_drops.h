@@ -12,7 +12,7 @@ namespace mpp {
 
 // DROP DATABASE removes the files that name the storages before it commits, and can fail in
 // between. Stores `storage_ids` outside the database, and returns them with those of earlier
-// attempts.
+// attempts and of the database's temporary tables.
 std::vector<StorageId> record_database_storages(Oid database_oid,
                                                 std::vector<StorageId> storage_ids);
 

@@ -79,7 +79,7 @@ class TemporaryStorageLabel {
  public:
   TemporaryStorageLabel(Relation relation, RelFileNumber file_number)
       : schema_{NamespaceRelationId, RelationGetNamespace(relation), 0},
-        provider_(fmt::format("mpp_storage_{}", file_number)) {}
+        provider_(fmt::format("{}{}", kTemporaryStorageProvider, file_number)) {}
 
   [[nodiscard]] std::optional<StorageId> read_id() const {
     const char* text = call_postgres([&] { return GetSecurityLabel(&schema_, provider_.c_str()); });

@@ -17,6 +17,10 @@ extern "C" {
 
 namespace mpp {
 
+// The provider of the schema's label that holds the storage id of a temporary table starts with
+// this.
+inline constexpr char kTemporaryStorageProvider[] = "mpp_storage_";
+
 // Returns an id that no storage has had that was committed or that a data node has seen.
 StorageId allocate_storage_id();
 
