@@ -20,9 +20,7 @@
   | Compare each row as if it were in block 0 | Every walk would be complete, but a row would pass `ctid < '(1,0)'` and show a higher ctid |
   | Refuse every closed range | Clients that leave the last range open have all rows today |
 
-- **Not detectable:** A statement cannot show that its range is a client's last one, so these still miss rows: a client that tests the ctids
-  itself, copies them into a table first, or sends a list of invented ctids; and a bound below the size, if the table has grown, another session
-  has read the size again, and the range comes from a session that has not read it.
+- **Remains:** [What no statement shows](ctid_tested_outside_statement.md).
 - **Test:** `tests/queries/test_ctids.py`.
 - **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's
   function of it, is refused even if it would be complete. A SQL set function that mentions `ctid` is not inlined.

@@ -405,7 +405,7 @@ void process_transaction_event(XactEvent event) {
       discard_transaction_writes();
       discard_postponed_tables();
       discard_updated_keys(TopSubTransactionId);
-      discard_index_checks();
+      discard_index_checks(TopSubTransactionId);
       discard_distinct_counts();
       end_transaction(event == XACT_EVENT_COMMIT);
       unregister_transaction_snapshots();
@@ -426,7 +426,7 @@ void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_
   if (event == SUBXACT_EVENT_ABORT_SUB) {
     discard_subtransaction_writes(subtransaction_id);
     discard_updated_keys(subtransaction_id);
-    discard_index_checks();
+    discard_index_checks(subtransaction_id);
     discard_distinct_counts();
   }
   call_cpp([&] { handle_subtransaction_event(event, subtransaction_id); });

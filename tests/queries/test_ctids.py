@@ -235,3 +235,10 @@ def test_ranges_between_the_ctids_of_rows_have_all_rows(connection):
     ).fetchall()
     statement = "DELETE FROM events WHERE ctid BETWEEN %s AND %s"
     assert sum(connection.execute(statement, bounds).rowcount for bounds in ranges) == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range is on another table")
+def test_block_range_of_copied_ctids_misses_no_row(events):
+    events.execute("CREATE TABLE addresses AS SELECT ctid AS address FROM events")
+    query = f"SELECT FROM addresses WHERE address < '({count_blocks(events) + 1},0)'"
+    assert is_refused(events, query) or events.execute(query).rowcount == ROW_COUNT

@@ -279,6 +279,9 @@ class CheckedTable {
  public:
   explicit CheckedTable(std::shared_ptr<const TableDescriptor> table) : table_(std::move(table)) {}
 
+  void note_use() { last_user_id_ = std::max(last_user_id_, GetCurrentSubTransactionId()); }
+  [[nodiscard]] bool is_used_since(SubTransactionId id) const { return last_user_id_ >= id; }
+
   void note_removal(CommandId command_id, int64_t locator) {
     // A command does not remove the rows that it has written itself.
     if (std::exchange(last_removal_command_id_, command_id) != command_id) resolve_new_rows();
@@ -359,6 +362,7 @@ class CheckedTable {
   }
 
   const std::shared_ptr<const TableDescriptor> table_;
+  SubTransactionId last_user_id_ = TopSubTransactionId;
   absl::flat_hash_set<int64_t> removed_locators_;
   CommandId last_removal_command_id_ = InvalidCommandId;
   // The rows of `indexes_` whose locators are provisional.
@@ -384,6 +388,7 @@ std::shared_ptr<CheckedTable> lock_table(Relation table) {
         [&] { LockDatabaseObject(RelationRelationId, RelationGetRelid(table), 0, ExclusiveLock); });
     checked_tables[storage_id] = std::make_shared<CheckedTable>(descriptor);
   }
+  checked_tables[storage_id]->note_use();
   return checked_tables[storage_id];
 }
 
@@ -439,6 +444,9 @@ void validate_checked_index(Relation table, Relation index) {
   RowLoader(table, index, rows, DuplicateKeyAction::kReportIndexBuild).load_table();
 }
 
-void discard_index_checks() { checked_tables.clear(); }
+void discard_index_checks(SubTransactionId first_id) {
+  std::erase_if(checked_tables,
+                [&](const auto& entry) { return entry.second->is_used_since(first_id); });
+}
 
 }  // namespace mpp
