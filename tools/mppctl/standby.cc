@@ -10,6 +10,7 @@
 #include <random>
 
 #include "common/backup_and_standby.h"
+#include "common/cluster_version.h"
 #include "common/redundant_file.h"
 #include "common/serialization.h"
 #include "mppctl/connection.h"
@@ -470,14 +471,18 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
           fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
       // A coordinator that waits for a lost standby answers no query of a catalog.
       const std::optional<mpp::PartnerStatus> status = fetch_status(*connection);
-      const bool is_alone = status && status->state.role == CoordinatorRole::kAlone;
-      if (is_alone &&
+      // One that still runs the previous release keeps its extension until its own restart.
+      const bool needs_current_extension =
+          status && status->state.role == CoordinatorRole::kAlone &&
+          status->max_cluster_version >= mpp::kSupportedVersions.max;
+      if (needs_current_extension &&
           connection->fetch_value("SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'") ==
               "0.3.0")
         update_promoted_coordinator(config, source, context.deadline);
-      const char* query = is_alone ? "SELECT extversion = '" MPP_VERSION
-                                     "' FROM pg_extension WHERE extname = 'pg_mpp'"
-                                   : "SELECT to_regproc('mpp.run_succession_command') IS NOT NULL";
+      const char* query = needs_current_extension
+                              ? "SELECT extversion = '" MPP_VERSION
+                                "' FROM pg_extension WHERE extname = 'pg_mpp'"
+                              : "SELECT to_regproc('mpp.run_succession_command') IS NOT NULL";
       if (connection->fetch_value(query) != "t") {
         throw_error("\"mppctl start\" has not yet updated its extension to {}", MPP_VERSION);
       }

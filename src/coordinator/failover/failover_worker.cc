@@ -15,8 +15,10 @@
 #include "common/default_timeouts.h"
 #include "common/fault_point.h"
 #include "common/log.h"
+#include "common/process_state.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
@@ -173,12 +175,9 @@ std::vector<std::optional<Reply>> list_replies(CandidateClient& client) {
 
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
-// The state follows the process's name, which is in parentheses.
 bool is_postmaster_paused() {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", PostmasterPid)), line);
-  const std::string_view fields = std::string_view(line).substr(line.rfind(')') + 1);
-  return fields.starts_with(" T") || fields.starts_with(" t");
+  const char state = read_process_state(PostmasterPid);
+  return state == 'T' || state == 't';
 }
 
 bool is_postmaster_stopping() {
@@ -353,6 +352,9 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     PartnerStatus status = failover_.get_status();
     const CoordinatorRole role = status.state.role;
     if (role != previous_state.role) note_role_change(previous_state, observation.command);
+    // The standby discards its record when the status has none.
+    if (role == CoordinatorRole::kPrimary && check_standby_release(observation.partner))
+      status.state.records.clear();
     status.wal_position = wal_position;
     if (role == CoordinatorRole::kPrimary)
       status.lost_majority = list_lost_majority(check_dispatcher_stall());
@@ -399,6 +401,21 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     const std::string_view reason = failover_.describe_blocked_promotion(delays);
     if (std::exchange(logged_reason_, reason) != reason && !reason.empty())
       write_log(fmt::format("this standby does not replace its coordinator, because {}", reason));
+  }
+
+  // Returns whether the standby last ran a release that could not serve after its promotion.
+  bool check_standby_release(const std::optional<PartnerStatus>& partner) {
+    if (!partner || get_control_state().published_map.get_version() == 0)
+      return is_standby_too_old_;
+    const bool was_too_old =
+        std::exchange(is_standby_too_old_, partner->max_cluster_version < get_cluster_version());
+    if (is_standby_too_old_ && !was_too_old) {
+      write_log(
+          fmt::format("the standby cannot be promoted until it is upgraded: it supports at most "
+                      "cluster version {}, but version {} is active",
+                      partner->max_cluster_version, get_cluster_version()));
+    }
+    return is_standby_too_old_;
   }
 
   // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
@@ -628,6 +645,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   // The same while that standby streams.
   uint64_t streaming_token_ = 0;
   bool has_compared_wal_ = false;
+  bool is_standby_too_old_ = false;
   uint64_t dispatcher_heartbeat_ = 0;
   std::chrono::milliseconds dispatcher_silence_{};
   std::chrono::milliseconds shutdown_duration_{};
