@@ -20,7 +20,7 @@ The rejected options were not built.
 
 - **Detecting a hanging WAL disk.** An insert position beyond the flush position proves nothing, because an open transaction's
   records may stay unflushed. A probe flush would block the worker that must report it. The worker therefore reads the
-  processes' wait events. A hang of other files than the WAL is not detected.
+  processes' wait events. A hang of other files than the WAL promotes nobody, but [ends its clients' waits](bugs/hanging_disk_blocks_clients.md).
 - **Shared storage.** The standby flushes its state file every tenth tick of the short delay. Its time is counted in ticks, so
   a hang of both disks suspends the count without another timeout.
 - **The short delay** is 3 s and not 1 s. A firewall can refuse connections too, and the coordinator should then win by

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "coordinator/cluster/dispatcher/dispatcher.h"
+#include "coordinator/cluster/dispatcher/hang_watchdog.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/transaction_wait.h"
 #include "coordinator/cluster/shared/admission.h"
@@ -44,6 +45,7 @@ void initialize_cluster() {
   initialize_write_horizons();
   initialize_derived_maintenance();
   initialize_transaction_waits();
+  initialize_hang_watchdog();
   track_server_starts();
   register_dispatcher();
   register_resource_manager({});

@@ -159,6 +159,7 @@ void NodeSupervisor::schedule_heartbeat() {
   heartbeat_timer_.async_wait([this](const asio::error_code& error) {
     if (error) return;
     run_deferred_activations();
+    hang_watchdog_.run_tick(kDispatcherHeartbeatInterval);
     schedule_heartbeat();
   });
 }

@@ -6,6 +6,7 @@
 
 #include "common/mutex.h"
 #include "coordinator/cluster/dispatcher/added_node_check.h"
+#include "coordinator/cluster/dispatcher/hang_watchdog.h"
 #include "coordinator/cluster/dispatcher/node_prober.h"
 #include "coordinator/cluster/dispatcher/session_router.h"
 #include "coordinator/cluster/shared/cluster_file.h"
@@ -122,6 +123,7 @@ class NodeSupervisor {
   asio::steady_timer heartbeat_timer_{mesh_.get_io_context()};
   SessionRouter router_;
   NodeProber prober_{mesh_, router_};
+  HangWatchdog hang_watchdog_;
 };
 
 }  // namespace mpp

@@ -1,0 +1,63 @@
+"""The wait of a client whose session cannot run, because a disk hangs or the server is paused."""
+
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import run_in_background
+from harness.disks import Disk
+
+# The sessions are disconnected after 24 times this.
+SETTINGS = {"mpp.peer_timeout": "1s"}
+
+
+@pytest.fixture
+def disk():
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory).chmod(0o755)
+        try:
+            disk = Disk(Path(directory) / "disk", 64)
+        except (OSError, subprocess.CalledProcessError) as error:
+            pytest.skip(f"cannot mount a file system: {error}")
+        yield disk
+        disk.close()
+
+
+def test_hanging_tablespace_closes_the_connections_that_it_blocks(disk, start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    location = disk.directory / "space"
+    location.mkdir()
+    shutil.chown(location, cluster.coordinator.data_directory.stat().st_uid)
+    cluster.execute(f"CREATE TABLESPACE space LOCATION '{location}'")
+    cluster.execute("CREATE TABLE notes (id int) USING heap TABLESPACE space")
+    idle, lock_waiter, writer, creator = (cluster.connect() for _ in range(4))
+    idle.execute("SELECT pg_advisory_lock(1)")
+    lock_wait = run_in_background(lock_waiter.execute, "SELECT pg_advisory_lock(1)")
+
+    with disk.block_writes():
+        # PostgreSQL reports a wait event for the extension of a file, but not for its creation.
+        runs = [
+            run_in_background(writer.execute, "INSERT INTO notes VALUES (1)"),
+            run_in_background(creator.execute, "CREATE TABLE more () USING heap TABLESPACE space"),
+        ]
+        wait_until(lambda: all(run.done() for run in runs), timeout=120)
+        assert all(isinstance(run.exception(), psycopg.OperationalError) for run in runs)
+        idle.execute("SELECT pg_advisory_unlock(1)")
+        lock_wait.result()
+    wait_until(lambda: "waited for a disk" in cluster.coordinator.read_log())
+    cluster.execute("LOCK notes; CREATE TABLE more () USING heap")
+    assert cluster.execute("TABLE notes") == []
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no process of the server runs")
+def test_paused_coordinator_closes_its_connections(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    connection = cluster.connect()
+    with cluster.coordinator.pause():
+        query = run_in_background(connection.execute, "SELECT 1")
+        wait_until(query.done, timeout=30)
