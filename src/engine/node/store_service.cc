@@ -12,6 +12,8 @@ namespace {
 constexpr auto kTimeoutCheckInterval = std::chrono::milliseconds(200);
 // A peer that still sends heartbeats may take this multiple of the peer timeout to read its disk.
 constexpr int kPeerReplyTimeoutFactor = 6;
+// A thread holds several forms of one column of up to a million rows, and its heap retains them.
+constexpr uint64_t kWriteBufferBytesPerColumnThread = uint64_t{32} << 20;
 
 // The handshake, and the peers' messages that rely on no committed state of this node.
 template <typename Body>
@@ -58,7 +60,8 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
               .reserved_disk_bytes = options.reserved_disk_bytes,
               .release_file = std::bind_front(&GroupCommit::release_file, &group_commit_),
               .scrub = options.scrub}),
-      column_runner_("mpp-column", options.queries.thread_count, options.queries.thread_count),
+      column_runner_("mpp-column", options.queries.thread_count,
+                     options.write_buffer_bytes / kWriteBufferBytesPerColumnThread),
       builder_(files_, options.segment_file_min_rows,
                std::max(get_max_segment_bytes(options.write_buffer_bytes), kMinRecordBudgetBytes),
                column_runner_),
