@@ -37,6 +37,8 @@ struct TaskState {
   BuilderTask running_task = BuilderTask::kCount;
   bool is_expected_long = false;
   std::chrono::steady_clock::time_point start_time;
+  // Per data node, if the scheduler has canceled the task because of mpp.view_retention_limit.
+  std::optional<uint64_t> retained_kilobytes;
 };
 
 // Relates PostgreSQL's statistics of the changed source rows to one base.

@@ -99,16 +99,26 @@ void estimate_pending_rows(DerivedActivity& activity) {
       activity.change_count - activity.baseline.value_or(ChangeBaseline()).change_count, 0);
 }
 
+std::string describe_exceeded_retention(std::string_view holder, uint64_t kilobytes) {
+  return fmt::format("{} retained {} kB per data node, but mpp.view_retention_limit is {} kB",
+                     holder, kilobytes, settings.retention_limit_kilobytes);
+}
+
 bool run_maintenance_task(const char* action, Oid object_oid, absl::FunctionRef<void()> task) {
   const Clock::time_point start_time = Clock::now();
   const std::string activity_text = fmt::format("{} derived table {}", action, object_oid);
-  const std::optional<ErrorInfo> error = try_transaction(activity_text, [&] {
+  std::optional<ErrorInfo> error = try_transaction(activity_text, [&] {
     const std::optional<DerivedTable> table = read_state_row(object_oid, nullptr);
     if (!table) return;
     const RestrictedRoleScope scope(table->owner_oid, UserCode::kRefused);
     task();
   });
   if (!error) return true;
+  if (const TaskState tasks = get_derived_activity(object_oid).tasks;
+      tasks.builder_pid == MyProcPid && tasks.retained_kilobytes) {
+    error = {std::string(sqlstate::kProgramLimitExceeded),
+             describe_exceeded_retention("its task", *tasks.retained_kilobytes)};
+  }
   update_derived_activity(object_oid, [&](DerivedActivity& activity) {
     Clock::duration delay = kMinRetryDelay;
     if (!is_transient(*error)) {

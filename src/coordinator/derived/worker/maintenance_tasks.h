@@ -24,6 +24,9 @@ struct MaintenanceSettings {
 const MaintenanceSettings& get_maintenance_settings();
 void define_maintenance_settings();
 
+// Returns the last_error of an object whose base or task has exceeded mpp.view_retention_limit.
+std::string describe_exceeded_retention(std::string_view holder, uint64_t kilobytes);
+
 // Fails instead of waiting for DDL or for other maintenance, which would delay all other
 // tables. Throws Error or PostgresError.
 std::optional<DerivedTable> try_lock_derived_table(Oid object_oid);

@@ -1,10 +1,13 @@
 // The worker that decides when the derived tables of one database are maintained; see README.md.
 
+#include <csignal>
 #include <map>
 
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/view_rows.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/derived/activity/derived_activity.h"
 #include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/catalog/derived_catalog.h"
@@ -17,6 +20,8 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "storage/proc.h"
+#include "storage/procarray.h"
 #include "utils/timestamp.h"
 }
 
@@ -30,6 +35,9 @@ constexpr int kIntervalPerAdvanceDuration = 10;
 // The search for fragmented ranges reads the whole view.
 constexpr double kMaxSearchedRowsPerUnfoldedRow = 50;
 constexpr std::chrono::seconds kCleanupInterval{1};
+// An advance that takes this many intervals, and times its previous duration, is no longer expected
+// to release its base.
+constexpr int kMaxIntervalsPerAdvance = 100;
 
 int64_t get_advance_row_count() {
   return int64_t{get_maintenance_settings().advance_row_count} * get_node_count();
@@ -50,6 +58,49 @@ bool is_advance_due(const DerivedTable& table, const DerivedActivity& activity) 
          (activity.is_advance_requested && age >= activity.advance_duration) ||
          age >= std::max(get_advance_interval(),
                          activity.advance_duration * kIntervalPerAdvanceDuration);
+}
+
+// Returns the kilobytes that `snapshot` retains per data node, if they exceed the limit.
+std::optional<uint64_t> measure_excess_retention(const DistributedSnapshot& snapshot) {
+  const uint64_t kilobytes = measure_retained_bytes(snapshot) / get_node_count() / 1024;
+  return std::cmp_greater(kilobytes, get_maintenance_settings().retention_limit_kilobytes)
+             ? std::optional(kilobytes)
+             : std::nullopt;
+}
+
+// Returns the snapshots whose old row versions the running task of `table` keeps from cleanup.
+std::vector<DistributedSnapshot> list_task_snapshots(const DerivedTable& table,
+                                                     const DerivedActivity& activity) {
+  std::vector<DistributedSnapshot> snapshots;
+  const TaskState& tasks = activity.tasks;
+  const PGPROC* builder = call_postgres([&] { return BackendPidGetProc(tasks.builder_pid); });
+  if (const auto session =
+          builder ? read_session_snapshots(GetNumberFromPGProc(builder)) : std::nullopt) {
+    for (const auto& ids : session->snapshots) snapshots.push_back(widen_snapshot_ids(ids));
+  }
+  if (table.is_valid && tasks.running_task == BuilderTask::kAdvance &&
+      Clock::now() >
+          tasks.start_time +
+              kMaxIntervalsPerAdvance * std::max(get_advance_interval(), activity.advance_duration))
+    snapshots.push_back(table.base);
+  return snapshots;
+}
+
+// An expression may run without end. The failure suspends the table, so that its base is limited
+// too.
+void cancel_retaining_task(const DerivedTable& table) {
+  const DerivedActivity measured = get_derived_activity(table.object_oid);
+  if (!is_task_slow(measured.tasks)) return;
+  for (const DistributedSnapshot& snapshot : list_task_snapshots(table, measured)) {
+    const std::optional<uint64_t> kilobytes = measure_excess_retention(snapshot);
+    if (!kilobytes) continue;
+    return update_derived_activity(table.object_oid, [&](DerivedActivity& activity) {
+      TaskState& tasks = activity.tasks;
+      if (tasks.builder_pid == 0 || tasks.start_time != measured.tasks.start_time) return;
+      tasks.retained_kilobytes = kilobytes;
+      kill(tasks.builder_pid, SIGINT);
+    });
+  }
 }
 
 bool is_fold_due(const DerivedTable& table, const DerivedActivity& activity) {
@@ -134,21 +185,19 @@ class TableSchedule {
   }
 
   void enforce_retention_limit() const {
-    const int64_t limit_kilobytes = get_maintenance_settings().retention_limit_kilobytes;
     const std::optional<DerivedTable> table = find_derived_table(object_oid_, GetActiveSnapshot());
-    if (limit_kilobytes < 0 || !table || !table->is_valid || !try_lock_sources(*table)) return;
+    if (get_maintenance_settings().retention_limit_kilobytes < 0 || !table) return;
+    cancel_retaining_task(*table);
+    if (!table->is_valid || !try_lock_sources(*table)) return;
     // The next advance releases the versions, which costs less than a build.
     if (get_maintenance_settings().is_enabled && table->last_error.empty() &&
         !find_unusable_reason(*table, GetActiveSnapshot()))
       return;
-    const uint64_t kilobytes = measure_retained_bytes(table->base) / get_node_count() / 1024;
-    if (std::cmp_less_equal(kilobytes, limit_kilobytes)) return;
+    const std::optional<uint64_t> kilobytes = measure_excess_retention(table->base);
+    if (!kilobytes) return;
     const std::optional<DerivedTable> latest = try_lock_derived_table(object_oid_);
     if (!latest || latest->base_time != table->base_time) return;
-    invalidate_derived_table(
-        object_oid_,
-        fmt::format("its base retained {} kB per data node, but mpp.view_retention_limit is {} kB",
-                    kilobytes, limit_kilobytes));
+    invalidate_derived_table(object_oid_, describe_exceeded_retention("its base", *kilobytes));
   }
 
   const Oid object_oid_;

@@ -29,6 +29,10 @@ constexpr int kMaxPriority = 100;
 
 size_t get_index(BuilderTask task) { return static_cast<size_t>(task); }
 
+Clock::duration get_initial_timeout(const TaskState& tasks) {
+  return tasks.is_expected_long ? kLongTaskTimeout : kShortTaskTimeout;
+}
+
 class TaskQueue {
  public:
   struct Request {
@@ -126,7 +130,7 @@ class TaskQueue {
   static Clock::duration get_timeout(const DerivedActivity& activity) {
     const BuilderTask task = activity.tasks.running_task;
     return std::max<Clock::duration>(
-        activity.tasks.is_expected_long ? kLongTaskTimeout : kShortTaskTimeout,
+        get_initial_timeout(activity.tasks),
         kTimeoutPerExpectedDuration * get_expected_duration(activity, task));
   }
 
@@ -193,6 +197,7 @@ std::optional<ClaimedTask> claim_task() {
     tasks.running_task = request->task;
     tasks.is_expected_long = queue.is_expected_long(activity, request->task);
     tasks.start_time = Clock::now();
+    tasks.retained_kilobytes.reset();
     claimed = {key.second, request->task, queue.get_priority(activity, request->task)};
   });
   return claimed;
@@ -213,6 +218,10 @@ void release_task(bool has_succeeded) {
           has_succeeded ? Clock::duration() : std::max(duration, Clock::now() - tasks.start_time);
     }
   });
+}
+
+bool is_task_slow(const TaskState& tasks) {
+  return tasks.builder_pid != 0 && Clock::now() >= tasks.start_time + get_initial_timeout(tasks);
 }
 
 TaskQueueStatus inspect_task_queue(Oid database_oid) {

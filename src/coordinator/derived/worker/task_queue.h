@@ -30,6 +30,9 @@ std::optional<ClaimedTask> claim_task();
 // Ends the task of this process, if it has one.
 void release_task(bool has_succeeded);
 
+// Returns whether a task is running, and has exceeded the timeout of a first attempt.
+bool is_task_slow(const TaskState& tasks);
+
 struct TaskQueueStatus {
   bool has_runnable_task = false;
   int running_task_count = 0;
