@@ -4,12 +4,18 @@
 
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/attmap.h"
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/transam.h"
+#include "catalog/partition.h"
 #include "catalog/pg_inherits.h"
 #include "storage/lmgr.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 }
 
@@ -45,12 +51,59 @@ bool has_replaced_column(const SourceMember& recorded, const SourceMember& curre
              .in1 != recorded.column_numbers.end();
 }
 
+// C-style code. Returns the partitions of the table that were attached before `base`.
+List* list_older_partitions(Relation catalog, Oid table_oid, const DistributedSnapshot& base) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(table_oid));
+  SysScanDesc scan = systable_beginscan(catalog, InheritsParentIndexId, true, nullptr, 1, &key);
+  const FullTransactionId next_id = ReadNextFullTransactionId();
+  List* partition_oids = NIL;
+  while (HeapTuple row = systable_getnext(scan)) {
+    // The id may be that of a subtransaction, which `base` does not list.
+    const TransactionId creator_id = HeapTupleHeaderGetXmin(row->t_data);
+    if (FullTransactionIdFromAllowableAt(next_id, creator_id).value < base.get_xmin())
+      partition_oids =
+          lappend_oid(partition_oids, static_cast<Form_pg_inherits>(GETSTRUCT(row))->inhrelid);
+  }
+  systable_endscan(scan);
+  return partition_oids;
+}
+
 }  // namespace
+
+std::vector<Oid> list_unprunable_partitions(Oid table_oid, const DistributedSnapshot& base) {
+  const auto is_partitioned = [](Oid oid) {
+    return get_rel_relkind(oid) == RELKIND_PARTITIONED_TABLE;
+  };
+  if (!call_postgres([&] { return is_partitioned(table_oid); })) return {};
+  const OpenRelation catalog(InheritsRelationId);
+  const List* unprunable_oids = call_postgres([&] {
+    // Those whose bounds, and whose ancestors' bounds, have held since `base`. A default
+    // partition's bounds shrink with each new sibling.
+    List* bounded_oids = lappend_oid(NIL, table_oid);
+    List* leaf_oids = NIL;
+    for (int index = 0; index < list_length(bounded_oids); ++index) {
+      const Oid oid = list_nth_oid(bounded_oids, index);
+      if (!is_partitioned(oid)) {
+        leaf_oids = lappend_oid(leaf_oids, oid);
+        continue;
+      }
+      bounded_oids =
+          list_concat(bounded_oids, list_delete_oid(list_older_partitions(catalog.get(), oid, base),
+                                                    get_default_partition_oid(oid)));
+    }
+    return list_difference_oid(list_inheritors(table_oid), leaf_oids);
+  });
+  std::vector<Oid> oids;
+  foreach_oid(oid, unprunable_oids) oids.push_back(oid);
+  return oids;
+}
 
 bool try_lock_sources(const DerivedTable& table) {
   return call_postgres([&] {
     for (const DerivedSource& source : table.sources) {
-      const List* member_oids = find_all_inheritors(source.table_oid, NoLock, nullptr);
+      const List* member_oids = list_inheritors(source.table_oid);
       foreach_oid(member_oid, member_oids) {
         if (!ConditionalLockRelationOid(member_oid, AccessShareLock)) return false;
       }

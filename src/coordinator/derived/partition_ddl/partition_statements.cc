@@ -6,6 +6,7 @@
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "planner/plan_tree.h"
+#include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/relation_locks.h"
 #include "postgres/subtransaction.h"
@@ -14,7 +15,7 @@ extern "C" {
 #include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/partition.h"
-#include "catalog/pg_inherits.h"
+#include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
 }
@@ -56,7 +57,8 @@ SourcesByObject list_affected_objects(std::span<const List* const> chains) {
 // Takes the locks that the maintenance of the objects needs, unless that risks a deadlock. Returns
 // the partitions that the transaction had not locked before.
 std::optional<std::vector<Oid>> try_lock_objects(std::span<const List* const> chains,
-                                                 const SourcesByObject& objects) {
+                                                 const SourcesByObject& objects,
+                                                 std::span<const Oid> required_oids) {
   const std::shared_ptr<const DerivedDependencies> dependencies = get_derived_dependencies();
   std::vector<RelationLock> locks;
   for (const List* source_oids : chains) {
@@ -75,7 +77,7 @@ std::optional<std::vector<Oid>> try_lock_objects(std::span<const List* const> ch
     std::ranges::copy(list_unlocked_partitions(source_oid), std::back_inserter(partition_oids));
   }
   for (const Oid partition_oid : partition_oids) locks.push_back({partition_oid});
-  if (!try_lock_relations(locks)) return std::nullopt;
+  if (!try_lock_relations(locks, required_oids)) return std::nullopt;
   return partition_oids;
 }
 
@@ -88,11 +90,14 @@ void log_needed_build(Oid object_oid, const char* reason) {
 }
 
 // Calls `maintain` with each derived table of the tables in `chains`, and its sources among them.
-void maintain_derived_tables(std::span<const List* const> chains,
+// The statement needs a lock on each of `required_oids`. Returns false if a lock was not available.
+bool maintain_derived_tables(std::span<const List* const> chains,
+                             std::span<const Oid> required_oids,
                              absl::FunctionRef<void(Oid, std::span<const Oid>)> maintain) {
   const SourcesByObject objects = list_affected_objects(chains);
-  if (objects.empty()) return;
-  const std::optional<std::vector<Oid>> partition_oids = try_lock_objects(chains, objects);
+  if (objects.empty()) return true;
+  const std::optional<std::vector<Oid>> partition_oids =
+      try_lock_objects(chains, objects, required_oids);
   for (const auto& [object_oid, source_oids] : objects) {
     if (!partition_oids) {
       log_needed_build(object_oid, "a lock was not available");
@@ -107,26 +112,68 @@ void maintain_derived_tables(std::span<const List* const> chains,
   }
   // Statements on the other partitions must not wait for this transaction.
   if (partition_oids) release_share_locks(*partition_oids);
+  return partition_oids.has_value();
 }
+
+// The exclusive locks of a statement that removes a table. They include the table's descendants.
+enum class ExclusiveLocks : uint8_t { kNone, kTable, kParentAndTable };
 
 // A derived table loses all its members at once, because it is unusable until the statement has
 // run.
-void remove_partitions(std::span<const Oid> table_oids) {
+void remove_partitions(std::span<const Oid> table_oids, ExclusiveLocks exclusive_locks) {
   std::vector<const List*> chains;
-  for (const Oid partition_oid : table_oids) chains.push_back(list_ancestors(partition_oid));
-  maintain_derived_tables(chains, [&](Oid object_oid, std::span<const Oid> source_oids) {
-    std::vector<Oid> member_oids;
-    for (const Oid table_oid : table_oids) {
-      const List* members =
-          call_postgres([&] { return find_all_inheritors(table_oid, NoLock, nullptr); });
-      foreach_oid(member_oid, members) member_oids.push_back(member_oid);
+  std::vector<Oid> required_oids;
+  const auto append_members = [](Oid table_oid, std::vector<Oid>& oids) {
+    foreach_oid(oid, call_postgres([&] { return list_inheritors(table_oid); })) oids.push_back(oid);
+  };
+  for (const Oid table_oid : table_oids) {
+    chains.push_back(list_ancestors(table_oid));
+    if (exclusive_locks == ExclusiveLocks::kParentAndTable && chains.back() != NIL) {
+      const Oid parent_oid = linitial_oid(chains.back());
+      required_oids.push_back(parent_oid);
     }
-    remove_source_members(object_oid, source_oids, member_oids);
-  });
+    if (exclusive_locks != ExclusiveLocks::kNone) append_members(table_oid, required_oids);
+  }
+  if (list_affected_objects(chains).empty()) return;
+  const auto subtract_rows = [&] {
+    maintain_derived_tables(chains, required_oids,
+                            [&](Oid object_oid, std::span<const Oid> source_oids) {
+                              std::vector<Oid> member_oids;
+                              for (const Oid table_oid : table_oids)
+                                append_members(table_oid, member_oids);
+                              remove_source_members(object_oid, source_oids, member_oids);
+                            });
+  };
+  std::vector<RelationLock> locks;
+  // PostgreSQL fails a process at once if it would wait for one that waits for it on the same
+  // table.
+  std::vector<RelationLock> weaker_locks;
+  for (const Oid oid : required_oids) {
+    locks.push_back({oid, AccessExclusiveLock});
+    for (const LOCKMODE mode : {AccessShareLock, ShareUpdateExclusiveLock}) {
+      if (!CheckRelationOidLockedByMe(oid, mode, /*orstronger=*/false))
+        weaker_locks.push_back({oid, mode});
+    }
+  }
+  // The locks of the subtraction precede the statement's own, so that it blocks no reader. If that
+  // order deadlocks, the subtraction is undone and repeated in PostgreSQL's order.
+  try {
+    run_in_subtransaction([&] {
+      subtract_rows();
+      release_locks(weaker_locks);
+      lock_relations_as_victim(locks);
+    });
+  } catch (const Error& error) {
+    if (!is_deadlock(error)) throw;
+    call_postgres([&] {
+      for (const RelationLock& lock : locks) LockRelationOid(lock.relation_oid, lock.mode);
+    });
+    subtract_rows();
+  }
 }
 
 void add_partitions(const List* chain) {
-  maintain_derived_tables({&chain, 1}, [](Oid object_oid, std::span<const Oid> source_oids) {
+  maintain_derived_tables({&chain, 1}, {}, [](Oid object_oid, std::span<const Oid> source_oids) {
     for (const Oid source_oid : source_oids) add_source_members(object_oid, source_oid);
   });
 }
@@ -141,17 +188,21 @@ const List* prepare_alteration(const AlterTableStmt& statement) {
     const Oid partition_oid = call_postgres(
         [&] { return RangeVarGetRelid(castNode(PartitionCmd, command->def)->name, NoLock, true); });
     const List* ancestor_oids = list_ancestors(partition_oid);
-    if (ancestor_oids != NIL && linitial_oid(ancestor_oids) == parent_oid)
-      remove_partitions({&partition_oid, 1});
+    if (ancestor_oids != NIL && linitial_oid(ancestor_oids) == parent_oid) {
+      const bool is_concurrent = castNode(PartitionCmd, command->def)->concurrent;
+      remove_partitions({&partition_oid, 1},
+                        is_concurrent ? ExclusiveLocks::kNone : ExclusiveLocks::kParentAndTable);
+    }
     return NIL;
   }
   const List* source_oids =
       call_postgres([&] { return lcons_oid(parent_oid, get_partition_ancestors(parent_oid)); });
   // An older base may see rows that were deleted to satisfy the partition's constraints.
-  maintain_derived_tables({&source_oids, 1}, [](Oid object_oid, std::span<const Oid> /*sources*/) {
-    try_advance_derived_table(object_oid);
-  });
-  return source_oids;
+  const bool is_locked = maintain_derived_tables(
+      {&source_oids, 1}, {&parent_oid, 1}, [](Oid object_oid, std::span<const Oid> /*sources*/) {
+        try_advance_derived_table(object_oid);
+      });
+  return is_locked ? source_oids : NIL;
 }
 
 // Rows are subtracted first, while they exist, and while the statement blocks no reader or writer.
@@ -179,7 +230,7 @@ const List* prepare_statement(Node* statement) {
     }
   }
   std::erase(table_oids, InvalidOid);
-  remove_partitions(table_oids);
+  remove_partitions(table_oids, is_drop ? ExclusiveLocks::kParentAndTable : ExclusiveLocks::kTable);
   return NIL;
 }
 

@@ -5,6 +5,7 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
+#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/copy_candidates.h"
@@ -48,9 +49,10 @@ std::vector<Oid> list_replaceable_tables(BoundQuery& bound, std::vector<Oid>& pr
 }
 
 // Appends the storage tables and the change scans of the candidates to bound.tables and `infos`.
-void list_derived_candidates(BoundQuery& bound, std::span<const Oid> source_oids, Snapshot snapshot,
-                             const OptimizerOptions& options, std::vector<TableInfo>& infos,
-                             DerivedCandidates& candidates) {
+// Returns the candidates' derived tables.
+std::vector<DerivedTable> list_derived_candidates(
+    BoundQuery& bound, std::span<const Oid> source_oids, Snapshot snapshot,
+    const OptimizerOptions& options, std::vector<TableInfo>& infos, DerivedCandidates& candidates) {
   DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
   for (const UnusableDerivedTable& table : tables.rejected) {
     bound.derived_tables.record_rejection(table.object_oid, table.reason);
@@ -74,6 +76,21 @@ void list_derived_candidates(BoundQuery& bound, std::span<const Oid> source_oids
   }
   // A copy is planned with the statistics of its source.
   infos.resize(bound.tables.size());
+  return usable_tables;
+}
+
+// The plan may still scan the changes of those partitions. If one is truncated meanwhile, some
+// nodes read it as empty, which affects only rows that the query's filter rejects.
+void release_pruned_partitions(std::vector<Oid> pruned_oids, std::span<const DerivedTable> tables,
+                               const DerivedTableReport& report) {
+  for (const DerivedTable& table : tables) {
+    if (pruned_oids.empty() || !report.used_ids.contains(table.object_oid)) continue;
+    for (const DerivedSource& source : table.sources) {
+      for (const Oid oid : list_unprunable_partitions(source.table_oid, table.base))
+        std::erase(pruned_oids, oid);
+    }
+  }
+  release_share_locks(pruned_oids);
 }
 
 }  // namespace
@@ -91,15 +108,16 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
   std::vector<Oid> pruned_oids;
+  std::vector<DerivedTable> derived_tables;
   if (options.may_read_derived_tables && snapshot != InvalidSnapshot &&
       snapshot->snapshot_type == SNAPSHOT_MVCC) {
-    list_derived_candidates(bound, list_replaceable_tables(bound, pruned_oids), snapshot, options,
-                            input.tables, candidates);
+    derived_tables = list_derived_candidates(bound, list_replaceable_tables(bound, pruned_oids),
+                                             snapshot, options, input.tables, candidates);
   }
   const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
   input.estimator = estimator.get();
   bound.plan = optimize_plan(std::move(bound.plan), input, candidates, bound.derived_tables);
-  if (bound.derived_tables.used_ids.empty()) release_share_locks(pruned_oids);
+  release_pruned_partitions(std::move(pruned_oids), derived_tables, bound.derived_tables);
 }
 
 }  // namespace mpp
