@@ -1,13 +1,29 @@
-# The rows that wait for slow clients are in no budget
+# The rows that wait for slow clients were in no budget
 
 - **Found by:** The independent test of overload (`slow_clients_fill_coordinator`, `slow_clients_fill_data_nodes`).
 - **Symptom:** With `mpp.memory_limit = 256MB`, 40 stalled clients took 2,980 MB on the coordinator, and 200 took 1,700 MB on each node.
-- **Cause:** A session held back 64 MB for each plan that may restart. A blocked task kept its input and its messages.
-- **Fix:** `BatchStore` reserves in the budget of all sessions, and spills beyond it. Blocked tasks charge their query, and
-  share a quarter of the node's limit. Beyond that they spill their batches, and encode 128 kB at a time.
-- **Measured:** 435 MB and 549 MB, in one run of each case. The rest grows with the number of clients: for each task one message,
-  its scan's state and an input that a join is probing with; for each exchange four local batches. 32 nodes were not measured.
-- **Wrong guess:** Spilling only once the whole budget was exceeded left 897 MB. A slice retains its whole batch, and a small holder is
-  never asked to spill.
-- **Test:** `tests/queries/test_slow_clients.py`.
-- **Cost:** Beside many stalled clients, exchanges send smaller messages, and temporary files count toward `temp_file_limit`.
+- **Cause:** A session held back 64 MB for each plan that may restart. On a node, a stalled query kept its tasks' inputs and messages, its local
+  queues, one message from each sender of each exchange, the buffers of its spill files, and the columns of its scans.
+- **Fix:** `BatchStore` reserves in the budget of all sessions, and spills beyond it. On a node, waiting rows are charged to their query. While they
+  take an eighth of the limit, or received messages exceed `mpp.exchange_memory`, whatever has not moved for 100 ms is spilled, and scans release their
+  columns. The buffers of all spill files share 4 MB.
+- **Wrong guesses:** Spilling only once the whole budget was exceeded left 897 MB: a small holder is never asked to spill. Spilling when a task
+  blocks fixed scans, but not joins, because messages arrive later and for receivers that have not started.
+- **Rejected:** Running a stalled query to its end into a file would free everything, but needs disk space for whole results. Admitting no query
+  beside too many stalled ones would let idle cursors stop all reports.
+- **Test:** `tests/queries/test_slow_clients.py` and `tests/queries/test_stalled_queries.py`.
+- **Cost:** Beside many stalled clients, waiting rows pass through temporary files, which count toward `temp_file_limit`.
+
+## Measurements
+
+The largest resident anonymous memory of a node's engine, in MB, with 50 and 100 open cursors. There were 4 nodes with 4 threads and
+`mpp.memory_limit = 64MB`, and 2 million rows. One run each.
+
+| Query | Spilling when a task blocks | Spilling idle rows |
+|---|---|---|
+| Scan of 800-byte rows | 109, 127 | 87, 97 |
+| Join | 400, 685 | 170, 193 |
+| Two full joins | 554, 977 | 183, 215 |
+| Grouping by a unique text | 285, 459 | 183, 216 |
+
+A further stalled query thus takes up to 0.7 MB instead of 8.5 MB: its plan, its operators, and the open partition of each spilled join or aggregation.

@@ -14,6 +14,7 @@
 #include "engine/protocol.h"
 #include "execution/exchange/exchange.h"
 #include "execution/join/join_table_cache.h"
+#include "execution/pipeline/blocked_task_memory.h"
 #include "execution/runtime/executor_pool.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
@@ -24,6 +25,9 @@
 
 namespace mpp {
 namespace {
+
+// While memory is short, rows that have not moved for this long are spilled.
+constexpr TaskClock::duration kSpillInterval = std::chrono::milliseconds(100);
 
 // A resize adds nodes without changing the configuration of the running ones.
 std::vector<Endpoint> add_future_nodes(std::vector<Endpoint> nodes) {
@@ -138,6 +142,8 @@ class NodeQueryManager final : public QueryManager {
                                                   QueryId last = {UINT64_MAX, UINT64_MAX});
   void finish_query(QueryFinished result, std::vector<bool> is_peer);
   void send_result(QueryFinished result);
+  // Makes each query spill its idle rows, if waiting rows or pinned columns take too much memory.
+  void request_spills();
   // Gives the segment cache the part of the memory limit that the operators do not use.
   void resize_segment_cache() const {
     const size_t limit = options_.memory_limit_bytes;
@@ -172,6 +178,7 @@ class NodeQueryManager final : public QueryManager {
   TaskClock::time_point activity_time_ = TaskClock::now();
   ExecutorPool::WorkTimes work_times_;
   std::clock_t processor_time_ = std::clock();
+  std::atomic<TaskClock::time_point> next_spill_time_ = TaskClock::now();
 
   Mutex mutex_;
   std::map<QueryId, std::shared_ptr<Query>> queries_ ABSL_GUARDED_BY(mutex_);
@@ -215,9 +222,16 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     lock.unlock();
     const SendDelay::Scope delay_scope(request_.shares_packets ? &pool_->get_send_delay()
                                                                : nullptr);
+    if (is_spill_requested_.exchange(false)) runtime_->spill_idle_rows();
     const bool is_ready = runtime_->run_tasks(deadline);
     manager_.resize_segment_cache();
+    manager_.request_spills();
     return is_ready;
+  }
+
+  void request_spill() {
+    is_spill_requested_ = true;
+    pool_->schedule(shared_from_this(), false);
   }
 
   void cancel(const Error& error) {
@@ -374,6 +388,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   std::shared_ptr<const QueryPlan> plan_;
   // Of the completed calls of run().
   std::atomic<uint64_t> cpu_nanoseconds_ = 0;
+  std::atomic<bool> is_spill_requested_ = false;
 
   Mutex mutex_;
   State state_ ABSL_GUARDED_BY(mutex_) = State::kReceived;
@@ -438,7 +453,23 @@ std::vector<QueryProgress> NodeQueryManager::list_progress() {
   return progress;
 }
 
+void NodeQueryManager::request_spills() {
+  const TaskClock::time_point now = TaskClock::now();
+  TaskClock::time_point due_time = next_spill_time_;
+  if (now < due_time || !next_spill_time_.compare_exchange_strong(due_time, now + kSpillInterval))
+    return;
+  // The first limit is half of BlockedTaskMemory's, so that running queries keep large messages.
+  const size_t margin_bytes = options_.memory_limit_bytes / 8;
+  if (BlockedTaskMemory::get_total_bytes() <= margin_bytes &&
+      streams_->get_buffered_bytes() <= options_.streams.budget_bytes &&
+      get_segment_cache_usage() <= get_segment_cache_capacity() + margin_bytes)
+    return;
+  for (const auto& query : get_queries()) query->request_spill();
+}
+
 NodeActivity NodeQueryManager::take_activity() {
+  // The coordinator's probes also arrive while all queries are stalled.
+  request_spills();
   using Seconds = std::chrono::duration<double>;
   const TaskClock::time_point now = TaskClock::now();
   const Seconds elapsed = now - std::exchange(activity_time_, now);

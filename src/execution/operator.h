@@ -45,9 +45,19 @@ enum class ReadResult {
   kFinished,  // This reader has no more rows.
 };
 
-class SourceReader {
+// A part of a task that keeps rows between two calls, which a stalled client can delay without
+// limit.
+class RowHolder {
  public:
-  virtual ~SourceReader() = default;
+  virtual ~RowHolder() = default;
+  // Returns the memory of those rows, unless the holder has its own reservation for them.
+  [[nodiscard]] virtual size_t count_held_bytes() const { return 0; }
+  // Frees what it can until the next call. That does not change the output.
+  virtual void spill_rows(const SpillDirectory& /*directory*/) {}
+};
+
+class SourceReader : public RowHolder {
+ public:
   // Should return within about a millisecond.
   virtual ReadResult read(Batch& batch) = 0;
 };
@@ -63,9 +73,8 @@ class Source {
   virtual std::unique_ptr<SourceReader> create_reader() = 0;
 };
 
-class SinkWriter {
+class SinkWriter : public RowHolder {
  public:
-  virtual ~SinkWriter() = default;
   // `batch` has the output_columns of the node's child.
   virtual void write(Batch batch) = 0;
   // Hands this writer's state to the operator. May run concurrently with other writers' calls.

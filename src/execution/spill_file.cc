@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cerrno>
 #include <system_error>
+#include <utility>
 #include <vector>
 
 #include "common/batch_codec.h"
@@ -15,6 +16,10 @@
 
 namespace mpp {
 namespace {
+
+// Each stalled join or aggregation keeps dozens of files.
+constexpr size_t kMaxTotalBufferBytes = size_t{4} << 20;
+constinit std::atomic<size_t> total_buffer_bytes = 0;
 
 class DiskSpillFile final : public SpillFile {
  public:
@@ -25,16 +30,18 @@ class DiskSpillFile final : public SpillFile {
     path_ = directory.get_path() / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
   }
   ~DiskSpillFile() override {
+    total_buffer_bytes -= buffered_byte_count_;
     if (is_created_) unlink(path_.c_str());
   }
 
   size_t write_batch(const Batch& batch) override {
-    const size_t begin_offset = buffer_.size();
     encode_batch(batch, buffer_);
-    const std::string_view bytes = std::string_view(buffer_).substr(begin_offset);
-    frames_.push_back({written_byte_count_ + begin_offset, bytes.size(), compute_checksum(bytes)});
-    if (buffer_.size() >= max_buffer_bytes_) flush_buffer();
-    return frames_.back().byte_count;
+    return finish_frame();
+  }
+
+  void write_bytes(std::string_view bytes) override {
+    buffer_ += bytes;
+    finish_frame();
   }
 
   bool read_batch(Batch& batch) override {
@@ -43,23 +50,24 @@ class DiskSpillFile final : public SpillFile {
 
   bool read_batch_at(size_t batch_index, Batch& batch) const override {
     if (batch_index >= frames_.size()) return false;
-    const Frame frame = frames_[batch_index];
-    if (frame.offset >= written_byte_count_) {
-      batch = decode_batch(
-          std::string_view(buffer_).substr(frame.offset - written_byte_count_, frame.byte_count));
-      return true;
-    }
-    const auto bytes = std::make_unique_for_overwrite<char[]>(frame.byte_count);
+    batch = decode_batch(read_bytes_at(batch_index));
+    return true;
+  }
+
+  [[nodiscard]] std::string read_bytes_at(size_t index) const override {
+    const Frame frame = frames_[index];
+    if (frame.offset >= written_byte_count_)
+      return buffer_.substr(frame.offset - written_byte_count_, frame.byte_count);
+    std::string bytes(frame.byte_count, '\0');
     transfer("read", O_RDONLY, frame.byte_count, [&](int descriptor, size_t offset) {
-      return pread(descriptor, bytes.get() + offset, frame.byte_count - offset,
+      return pread(descriptor, bytes.data() + offset, frame.byte_count - offset,
                    static_cast<off_t>(frame.offset + offset));
     });
-    if (compute_checksum({bytes.get(), frame.byte_count}) != frame.checksum) {
+    if (compute_checksum(bytes) != frame.checksum) {
       throw_error(sqlstate::kDataCorrupted, "checksum mismatch in spill file \"{}\" at offset {}",
                   path_.native(), frame.offset);
     }
-    batch = decode_batch({bytes.get(), frame.byte_count});
-    return true;
+    return bytes;
   }
 
   void rewind() override { next_frame_index_ = 0; }
@@ -71,6 +79,16 @@ class DiskSpillFile final : public SpillFile {
     uint32_t checksum;
   };
 
+  // Records the bytes that were appended to the buffer as a frame, and returns their number.
+  size_t finish_frame() {
+    const size_t begin_offset = std::exchange(buffered_byte_count_, buffer_.size());
+    const std::string_view bytes = std::string_view(buffer_).substr(begin_offset);
+    const size_t total_bytes = total_buffer_bytes += bytes.size();
+    frames_.push_back({written_byte_count_ + begin_offset, bytes.size(), compute_checksum(bytes)});
+    if (buffer_.size() >= max_buffer_bytes_ || total_bytes > kMaxTotalBufferBytes) flush_buffer();
+    return frames_.back().byte_count;
+  }
+
   void flush_buffer() {
     reservation_.add_bytes(buffer_.size());
     const int flags = std::exchange(is_created_, true) ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC;
@@ -79,6 +97,7 @@ class DiskSpillFile final : public SpillFile {
                     static_cast<off_t>(written_byte_count_ + offset));
     });
     written_byte_count_ += buffer_.size();
+    total_buffer_bytes -= std::exchange(buffered_byte_count_, 0);
     std::string().swap(buffer_);
   }
 
@@ -110,6 +129,8 @@ class DiskSpillFile final : public SpillFile {
   bool is_created_ = false;
   size_t written_byte_count_ = 0;
   std::string buffer_;
+  // The size of the frames in `buffer_`.
+  size_t buffered_byte_count_ = 0;
   std::vector<Frame> frames_;
   size_t next_frame_index_ = 0;
 };

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <string_view>
 
 #include "common/spill_directory.h"
 #include "common/vector.h"
@@ -12,7 +14,7 @@ namespace mpp {
 class SpillFile {
  public:
   // Batches are buffered up to `buffer_bytes`, so that small ones do not cost three system calls
-  // each.
+  // each. The buffers of a process have a common limit.
   static std::unique_ptr<SpillFile> create(const SpillDirectory& directory,
                                            size_t buffer_bytes = size_t{32} << 10);
   virtual ~SpillFile() = default;
@@ -24,6 +26,10 @@ class SpillFile {
   // As read_batch(), for any batch. Thread-safe while no other method is called.
   virtual bool read_batch_at(size_t batch_index, Batch& batch) const = 0;
   virtual void rewind() = 0;
+
+  // For a file that holds strings instead of batches.
+  virtual void write_bytes(std::string_view bytes) = 0;
+  [[nodiscard]] virtual std::string read_bytes_at(size_t index) const = 0;
 };
 
 }  // namespace mpp

@@ -90,6 +90,14 @@ struct InboundStream {
   bool is_ended = false;
 };
 
+struct QueuedPayload {
+  Address sender;
+  // Empty if `load_bytes` is set.
+  std::string bytes;
+  uint64_t credit_cost = 0;
+  PayloadLoader load_bytes;
+};
+
 // One side's wake callback, which is due only after a call has returned kBlocked.
 struct Waiter {
   WakeCallback wake;
@@ -116,7 +124,9 @@ struct Exchange {
   size_t received_bundle_count = 0;
 
   absl::flat_hash_map<Key, InboundStream> inbound_streams;
-  std::deque<std::pair<Address, std::string>> payloads;
+  std::deque<QueuedPayload> payloads;
+  // No payload was consumed since the last call of evict_idle_payloads().
+  bool is_receiver_idle = false;
   size_t sender_count = 0;
   size_t ended_sender_count = 0;
   bool is_receiver_closed = false;
@@ -186,6 +196,21 @@ class CreditStreamManager : public StreamManager {
     }
   }
 
+  void evict_idle_payloads(QueryId query_id,
+                           absl::FunctionRef<PayloadLoader(std::string)> store_payload) override {
+    const MutexLock lock(mutex_);
+    const auto query = queries_.find(make_key(query_id));
+    if (query == queries_.end()) return;
+    for (const auto& [plan_node_id, exchange] : query->second.exchanges) {
+      if (!std::exchange(exchange->is_receiver_idle, true)) continue;
+      for (QueuedPayload& payload : exchange->payloads) {
+        if (payload.load_bytes) continue;
+        buffered_bytes_ -= payload.bytes.size();
+        payload.load_bytes = store_payload(std::exchange(payload.bytes, {}));
+      }
+    }
+  }
+
   size_t get_buffered_bytes() const override {
     const MutexLock lock(mutex_);
     return buffered_bytes_;
@@ -210,6 +235,12 @@ class CreditStreamManager : public StreamManager {
                     bool is_last) override {
       return manager_.send_payload(*exchange_, receivers_.at(receiver_index), payload, row_count,
                                    is_last);
+    }
+    bool is_blocked(size_t receiver_index) override {
+      const MutexLock lock(manager_.mutex_);
+      check_query_is_open(*exchange_);
+      return manager_.await_credit(
+          *exchange_, exchange_->outbound_streams[make_key(receivers_.at(receiver_index))]);
     }
     void finish() override {
       for (const Address& receiver : receivers_) manager_.send_end_marker(*exchange_, receiver);
@@ -294,7 +325,7 @@ class CreditStreamManager : public StreamManager {
 
   void discard_input(Exchange& exchange) MPP_REQUIRES(mutex_) {
     exchange.is_receiver_closed = true;
-    for (const auto& [sender, payload] : exchange.payloads) buffered_bytes_ -= payload.size();
+    for (const QueuedPayload& payload : exchange.payloads) buffered_bytes_ -= payload.bytes.size();
     exchange.payloads.clear();
     for (auto& [key, stream] : exchange.inbound_streams) set_reservation(stream, 0);
   }
@@ -302,6 +333,14 @@ class CreditStreamManager : public StreamManager {
   void set_reservation(InboundStream& stream, size_t byte_count) MPP_REQUIRES(mutex_) {
     reserving_stream_count_ += (byte_count > 0) - (stream.reserved_bytes > 0);
     reserved_bytes_ += byte_count - std::exchange(stream.reserved_bytes, byte_count);
+  }
+
+  // Returns true, and requests a wake-up, if the stream is open and has no credit.
+  bool await_credit(Exchange& exchange, const OutboundStream& stream) const MPP_REQUIRES(mutex_) {
+    if (stream.is_receiver_closed ||
+        stream.sent_bytes < std::max<uint64_t>(stream.granted_bytes, options_.initial_window_bytes))
+      return false;
+    return exchange.sender.is_blocked = true;
   }
 
   // Returns the stream's new total credit, or 0 if it needs none now. Credit is sent only once half
@@ -344,7 +383,8 @@ class CreditStreamManager : public StreamManager {
     if (trailer.event != StreamEvent::kEnd) {
       ++stream.queued_payload_count;
       buffered_bytes_ += payload.size();
-      exchange.payloads.emplace_back(sender, std::move(payload));
+      const uint64_t credit_cost = get_credit_cost(payload);
+      exchange.payloads.push_back({sender, std::move(payload), credit_cost});
     }
     if (is_end) {
       stream.is_ended = true;
@@ -452,11 +492,7 @@ class CreditStreamManager : public StreamManager {
       check_query_is_open(exchange);
       OutboundStream& stream = exchange.outbound_streams[make_key(receiver)];
       if (stream.is_receiver_closed) return SendResult::kReceiverClosed;
-      if (stream.sent_bytes >=
-          std::max<uint64_t>(stream.granted_bytes, options_.initial_window_bytes)) {
-        exchange.sender.is_blocked = true;
-        return SendResult::kBlocked;
-      }
+      if (await_credit(exchange, stream)) return SendResult::kBlocked;
       trailer.total = stream.row_count += row_count;
       stream.is_ended = is_last;
       if (is_last && try_add_to_bundle(exchange, stream, receiver, trailer, payload))
@@ -484,7 +520,7 @@ class CreditStreamManager : public StreamManager {
   // Takes a payload of `selected_sender`, or of any sender if that is null.
   ReceiveResult receive_payload(Exchange& exchange, const Address* selected_sender,
                                 std::string& payload) {
-    Address sender;
+    QueuedPayload taken;
     uint64_t credit = 0;
     {
       const MutexLock lock(mutex_);
@@ -492,7 +528,7 @@ class CreditStreamManager : public StreamManager {
       if (exchange.error) throw Error(*exchange.error);
       exchange.is_receiver_selective = selected_sender != nullptr;
       const auto message = std::ranges::find_if(exchange.payloads, [&](const auto& queued) {
-        return selected_sender == nullptr || make_key(queued.first) == make_key(*selected_sender);
+        return selected_sender == nullptr || make_key(queued.sender) == make_key(*selected_sender);
       });
       if (message == exchange.payloads.end()) {
         const bool is_ended = selected_sender != nullptr
@@ -502,19 +538,21 @@ class CreditStreamManager : public StreamManager {
         exchange.receiver.is_blocked = true;
         return ReceiveResult::kBlocked;
       }
-      std::tie(sender, payload) = std::move(*message);
+      taken = std::move(*message);
       exchange.payloads.erase(message);
-      buffered_bytes_ -= payload.size();
-      InboundStream& stream = exchange.inbound_streams[make_key(sender)];
+      exchange.is_receiver_idle = false;
+      buffered_bytes_ -= taken.bytes.size();
+      InboundStream& stream = exchange.inbound_streams[make_key(taken.sender)];
       --stream.queued_payload_count;
-      stream.consumed_bytes += get_credit_cost(payload);
+      stream.consumed_bytes += taken.credit_cost;
       if (!stream.is_ended) {
-        credit = renew_credit(stream, get_credit_cost(payload));
+        credit = renew_credit(stream, taken.credit_cost);
       } else if (stream.queued_payload_count == 0) {
         set_reservation(stream, 0);
       }
     }
-    if (credit > 0) transmit(sender, {exchange.id, StreamEvent::kCredit, 0, credit}, {});
+    if (credit > 0) transmit(taken.sender, {exchange.id, StreamEvent::kCredit, 0, credit}, {});
+    payload = taken.load_bytes ? taken.load_bytes() : std::move(taken.bytes);
     return ReceiveResult::kPayload;
   }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <chrono>
 #include <compare>
 #include <cstdint>
@@ -35,6 +37,9 @@ struct ExchangeId {
 // A call may overlap the destruction of its stream, so the function must own what it uses.
 using WakeCallback = std::function<void()>;
 
+// Returns a payload that was moved out of memory. May read a file, and throw Error.
+using PayloadLoader = std::function<std::string()>;
+
 // Appended to every payload; spare capacity of this size avoids a reallocation.
 inline constexpr size_t kStreamTrailerBytes = 37;
 
@@ -48,6 +53,8 @@ class StreamSender {
   // With `is_last`, the message is also the end marker of that stream.
   [[nodiscard]] virtual SendResult send(size_t receiver_index, std::string& payload,
                                         uint32_t row_count, bool is_last = false) = 0;
+  // Returns whether send() would return kBlocked, with the same promise of a wake-up.
+  [[nodiscard]] virtual bool is_blocked(size_t receiver_index) = 0;
   // Sends the end marker and row count to every receiver that has none yet. Needs no credit.
   // Precondition, also of `is_last`: every other send() on the stream has returned.
   virtual void finish() = 0;
@@ -113,7 +120,12 @@ class StreamManager {
   virtual void handle_message(Message message) = 0;
   // Frees the state of the query and drops its later messages.
   virtual void close_query(QueryId query_id) = 0;
-  // Returns the bytes of the payloads that were received and not yet consumed.
+  // Passes the queued payloads of the query's idle exchanges to `store_payload`, which runs under a
+  // lock. An exchange is idle if nothing was consumed since the previous call. receive() later
+  // calls the loaders.
+  virtual void evict_idle_payloads(QueryId query_id,
+                                   absl::FunctionRef<PayloadLoader(std::string)> store_payload) = 0;
+  // Returns the bytes of the payloads that were received, and neither consumed nor evicted.
   [[nodiscard]] virtual size_t get_buffered_bytes() const = 0;
 };
 

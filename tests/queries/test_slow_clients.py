@@ -56,9 +56,14 @@ def test_coordinator_spills_the_rows_that_it_holds_back(cluster):
 
 
 def test_data_nodes_charge_and_spill_unsent_rows(cluster):
+    charged_bytes = "SELECT sum(memory_bytes) FROM mpp.queries"
+    # These batches are too small to be spilled.
+    open_cursor(cluster, "SELECT md5(id::text), md5((-id)::text) FROM documents")
+    wait_until(lambda: cluster.fetch_value(charged_bytes))
     cursors = [open_cursor(cluster, "SELECT id, body FROM documents") for _ in range(CLIENT_COUNT)]
-    wait_until(lambda: cluster.fetch_value("SELECT sum(memory_bytes) FROM mpp.queries"))
     wait_until(lambda: list_temporary_files(cluster.data_nodes))
+    # An eighth of the limit on each node.
+    wait_until(lambda: cluster.fetch_value(charged_bytes) <= 4 << 20)
     query = "SELECT count(*) FROM documents a JOIN documents b ON a.id = b.id + 1"
     assert cluster.fetch_value(query) == ROW_COUNT - 1
     assert_cursor_has_all_rows(*cursors[0])

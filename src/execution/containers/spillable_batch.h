@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <utility>
 
+#include "execution/containers/batch_buffer.h"
 #include "execution/spill_file.h"
 
 namespace mpp {
@@ -29,6 +31,27 @@ class SpillableBatch {
  private:
   Batch batch_;
   std::unique_ptr<SpillFile> file_;
+};
+
+// A BatchBuffer whose rows can wait in a temporary file. Not thread-safe.
+class SpillableBuffer {
+ public:
+  [[nodiscard]] size_t get_memory_bytes() const { return buffer_.get_byte_count(); }
+
+  void spill_rows(const SpillDirectory& directory) {
+    if (buffer_.get_row_count() > 0) spilled_.emplace(buffer_.take_rows()).spill_rows(directory);
+  }
+
+  // The result is valid until spill_rows().
+  BatchBuffer& load_rows() {
+    if (spilled_) buffer_.append_batch(spilled_->take_rows());
+    spilled_.reset();
+    return buffer_;
+  }
+
+ private:
+  BatchBuffer buffer_;
+  std::optional<SpillableBatch> spilled_;
 };
 
 }  // namespace mpp

@@ -1,5 +1,6 @@
 #include "common/batch_codec.h"
 #include "common/error.h"
+#include "execution/containers/payload_spill.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
@@ -57,8 +58,28 @@ class ReceiverSource final : public Source {
       return ReadResult::kBatch;
     }
 
+    [[nodiscard]] size_t count_held_bytes() const override {
+      return payload_.size() + message_.get_byte_count();
+    }
+
+    void spill_rows(const SpillDirectory& directory) override {
+      std::string unread;
+      if (offset_ < message_.row_count)
+        encode_batch(slice_rows(message_, offset_, message_.row_count - offset_), unread);
+      unread += encoded_batches_;
+      message_ = {};
+      offset_ = 0;
+      encoded_batches_ = {};
+      std::string().swap(payload_);
+      if (unread.empty()) return;
+      const auto spill = std::make_shared<PayloadSpill>();
+      load_payload_ = spill->add_payload(std::move(unread));
+      spill->write_file(directory);
+    }
+
    private:
     ReadResult receive_batch() {
+      if (load_payload_) encoded_batches_ = payload_ = std::exchange(load_payload_, nullptr)();
       if (encoded_batches_.empty()) {
         payload_.clear();
         const ReadResult result = source_.receive(payload_, message_);
@@ -75,6 +96,8 @@ class ReceiverSource final : public Source {
     std::string_view encoded_batches_;
     Batch message_;
     uint32_t offset_ = 0;
+    // Set while the unread rows are spilled.
+    PayloadLoader load_payload_;
   };
 
   // With kBatch, either `payload` or `batch` is set.

@@ -6,7 +6,7 @@
 #include "common/batch_codec.h"
 #include "common/error.h"
 #include "common/mutex.h"
-#include "execution/containers/batch_buffer.h"
+#include "execution/containers/payload_spill.h"
 #include "execution/containers/spillable_batch.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
@@ -14,6 +14,7 @@
 #include "execution/exchange/row_splitter.h"
 #include "execution/operators/operators.h"
 #include "execution/pipeline/blocked_task_memory.h"
+#include "execution/scan/scan_difference.h"
 
 namespace mpp {
 namespace {
@@ -33,7 +34,17 @@ constexpr std::chrono::milliseconds kMaxGatherDelay{20};
 // Concatenated batches.
 struct EncodedRows {
   uint32_t row_count = 0;
+  // Empty while `loader` is set.
   std::string payload;
+  PayloadLoader loader;
+
+  std::string& load_payload() {
+    if (loader) payload = std::exchange(loader, nullptr)();
+    return payload;
+  }
+  void spill_payload(PayloadSpill& spill) {
+    if (!payload.empty()) loader = spill.add_payload(std::exchange(payload, {}));
+  }
 };
 
 // What the writers of one exchange share in this process.
@@ -57,9 +68,15 @@ struct SenderState {
 
   // The rows that finished writers had not sent. They are merged into the last messages.
   Mutex mutex;
-  BatchBuffer remainder ABSL_GUARDED_BY(mutex);
+  SpillableBuffer remainder ABSL_GUARDED_BY(mutex);
   std::vector<EncodedRows> encoded_remainders ABSL_GUARDED_BY(mutex);
+  BlockedTaskMemory remainder_memory ABSL_GUARDED_BY(mutex){*query.environment.memory_budget};
 
+  void reserve_remainders() MPP_REQUIRES(mutex) {
+    size_t byte_count = remainder.get_memory_bytes();
+    for (const EncodedRows& rows : encoded_remainders) byte_count += rows.payload.size();
+    remainder_memory.resize(byte_count);
+  }
   void count_rows(uint32_t added_count) {
     if (exchange.max_row_count == 0 || (row_count += added_count) <= exchange.max_row_count) return;
     throw_error(exchange.is_for_copy                        ? sqlstate::kCopyLimitExceeded
@@ -98,11 +115,10 @@ class ExchangeWriter final : public PipelineWriter {
         min_message_bytes_(state.exchange.kind == ExchangeKind::kGather
                                ? 0
                                : std::min(kMinMessageBytes, kMaxUnsentBytes / partition_count_)),
-        unsent_rows_(partition_count_),
-        blocked_memory_(*state.query.environment.memory_budget) {}
+        unsent_rows_(partition_count_) {}
 
   void write(Batch batch) override {
-    is_memory_low_ = blocked_memory_.is_exhausted();
+    is_memory_low_ = BlockedTaskMemory::is_exhausted(*state_.query.environment.memory_budget);
     const size_t max_bytes = is_memory_low_ ? kMinBufferBytes : kMaxBufferBytes;
     // Very wide rows are sent in several messages, because the size of a message is limited.
     while (batch.row_count > 1 && batch.get_byte_count() > max_bytes) {
@@ -111,16 +127,17 @@ class ExchangeWriter final : public PipelineWriter {
       batch = slice_rows(batch, 0, row_count);
     }
     state_.count_rows(batch.row_count);
-    if (buffer_.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
-    buffer_.append_batch(std::move(batch));
-    if (buffer_.get_byte_count() >= std::min(buffer_limit_bytes_, max_bytes)) queue_buffer();
+    BatchBuffer& buffer = buffer_.load_rows();
+    if (buffer.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
+    buffer.append_batch(std::move(batch));
+    if (buffer.get_byte_count() >= std::min(buffer_limit_bytes_, max_bytes)) queue_buffer();
   }
 
   void finish() override {
     {
       const MutexLock lock(state_.mutex);
-      state_.remainder.append_buffer(std::exchange(buffer_, {}));
-      if (is_last_ || state_.remainder.get_byte_count() >= buffer_limit_bytes_) {
+      state_.remainder.load_rows().append_buffer(std::exchange(buffer_.load_rows(), {}));
+      if (is_last_ || state_.remainder.get_memory_bytes() >= buffer_limit_bytes_) {
         std::swap(buffer_, state_.remainder);
       }
     }
@@ -130,44 +147,55 @@ class ExchangeWriter final : public PipelineWriter {
     for (size_t index = 0; index < partition_count_; ++index) {
       EncodedRows remainder = std::exchange(state_.encoded_remainders[index], {});
       unsent_rows_[index].row_count += remainder.row_count;
-      unsent_rows_[index].payload += remainder.payload;
+      unsent_rows_[index].load_payload() += remainder.load_payload();
     }
     queue_messages();
     state_.encoded_remainders.swap(unsent_rows_);
+    state_.reserve_remainders();
   }
 
   SinkState flush() override {
-    if (state_.exchange.kind == ExchangeKind::kGather && buffer_.get_row_count() > 0 &&
+    if (state_.exchange.kind == ExchangeKind::kGather && buffer_.load_rows().get_row_count() > 0 &&
         std::chrono::steady_clock::now() - first_write_time_ >= kMaxGatherDelay) {
       queue_buffer();
     }
     while (send_queued_rows()) {
-      blocked_memory_.release();
       if (deferred_batches_.empty()) return SinkState::kReady;
       Batch batch = deferred_batches_.back().take_rows();
       deferred_batches_.pop_back();
       write(std::move(batch));
     }
-    // A stalled client can block the writer indefinitely.
-    if (!blocked_memory_.resize(count_held_bytes())) {
-      for (SpillableBatch& batch : deferred_batches_)
-        batch.spill_rows(state_.query.spill_directory);
-      blocked_memory_.resize(count_held_bytes());
-    }
     return SinkState::kBlocked;
   }
 
- private:
-  [[nodiscard]] size_t count_held_bytes() const {
+  void spill_rows(const SpillDirectory& directory) override {
+    buffer_.spill_rows(directory);
+    if (local_batch_) local_batch_->spill_rows(directory);
+    for (SpillableBatch& batch : deferred_batches_) batch.spill_rows(directory);
+    const auto spill = std::make_shared<PayloadSpill>();
+    for (EncodedRows& rows : unsent_rows_) rows.spill_payload(*spill);
+    for (QueuedMessage& message : messages_) {
+      message.rows.spill_payload(*spill);
+      std::string().swap(message.copy);
+    }
+    const MutexLock lock(state_.mutex);
+    state_.remainder.spill_rows(directory);
+    for (EncodedRows& rows : state_.encoded_remainders) rows.spill_payload(*spill);
+    spill->write_file(directory);
+    state_.reserve_remainders();
+  }
+
+  [[nodiscard]] size_t count_held_bytes() const override {
     size_t byte_count =
-        buffer_.get_byte_count() + (local_batch_ ? local_batch_->get_byte_count() : 0);
+        buffer_.get_memory_bytes() + (local_batch_ ? local_batch_->get_memory_bytes() : 0);
     for (const SpillableBatch& batch : deferred_batches_) byte_count += batch.get_memory_bytes();
-    for (const EncodedRows& rows : unsent_rows_) byte_count += rows.payload.capacity();
+    for (const EncodedRows& rows : unsent_rows_) byte_count += rows.payload.size();
     for (const QueuedMessage& message : messages_)
-      byte_count += message.rows.payload.capacity() + message.copy.capacity();
+      byte_count += message.rows.payload.size() + message.copy.size();
     return byte_count;
   }
 
+ private:
   // Returns whether nothing remains queued.
   bool send_queued_rows() {
     if (local_batch_ && state_.local_queue->send(*local_batch_) != SendResult::kBlocked) {
@@ -185,6 +213,11 @@ class ExchangeWriter final : public PipelineWriter {
 
   // Sends to the receivers that have credit, and returns whether those were all.
   bool send_message(QueuedMessage& message) {
+    if (message.rows.loader && std::ranges::all_of(message.stream_indexes, [&](size_t index) {
+          return state_.stream->is_blocked(index);
+        }))
+      return message.stream_indexes.empty();
+    message.rows.load_payload();
     const bool is_shared = message.stream_indexes.size() > 1;
     std::string& payload = is_shared ? message.copy : message.rows.payload;
     std::erase_if(message.stream_indexes, [&](size_t stream_index) {
@@ -207,8 +240,9 @@ class ExchangeWriter final : public PipelineWriter {
   }
 
   void encode_buffer() {
-    if (buffer_.get_row_count() == 0) return;
-    Batch rows = buffer_.take_rows();
+    BatchBuffer& buffer = buffer_.load_rows();
+    if (buffer.get_row_count() == 0) return;
+    Batch rows = buffer.take_rows();
     if (partition_count_ == 1) {
       rows.columns.resize(state_.sent_column_count);
       return add_rows(std::move(rows), 0);
@@ -245,10 +279,10 @@ class ExchangeWriter final : public PipelineWriter {
     state_.count_difference_bytes(rows, partition_index);
     if (!list_streams(partition_index).empty()) {
       unsent_rows_[partition_index].row_count += rows.row_count;
-      encode_batch(rows, unsent_rows_[partition_index].payload);
+      encode_batch(rows, unsent_rows_[partition_index].load_payload());
     }
     if (state_.local_queue && (partition_count_ == 1 || partition_index == state_.local_index)) {
-      local_batch_ = std::move(rows);
+      local_batch_.emplace(std::move(rows));
     }
   }
 
@@ -269,16 +303,14 @@ class ExchangeWriter final : public PipelineWriter {
   const uint32_t partition_count_;
   const size_t buffer_limit_bytes_;
   const size_t min_message_bytes_;
-  BatchBuffer buffer_;
+  SpillableBuffer buffer_;
   // By partition.
   std::vector<EncodedRows> unsent_rows_;
   std::vector<SpillableBatch> deferred_batches_;
   std::chrono::steady_clock::time_point first_write_time_;
   // Rows are buffered only while nothing is queued, so each receiver has at most one message.
   std::list<QueuedMessage> messages_;
-  std::optional<Batch> local_batch_;
-  // Covers all of the rows above while the writer is blocked.
-  BlockedTaskMemory blocked_memory_;
+  std::optional<SpillableBatch> local_batch_;
   bool is_memory_low_ = false;
 };
 
@@ -302,12 +334,14 @@ class SenderOperator final : public ExchangeSender {
     if (exchange.is_for_copy) {
       // A scan refuses rows of twice this fraction of its memory limit, but other nodes may have
       // returned rows by then. A sender's error precedes all scans, so the query can restart.
-      constexpr size_t kMemoryLimitDivisor = 16;
+      // A difference cannot spill, so only a small one is sent while others, such as those of
+      // stalled queries, take half of the limit.
+      const size_t limit_bytes = environment.memory_budget->get_root_limit_bytes();
+      const size_t divisor = DifferenceRows::get_total_bytes() > limit_bytes / 2 ? 1024 : 16;
       state_.difference_byte_counts = std::vector<std::atomic<size_t>>(exchange.receivers.size());
       state_.max_difference_byte_count =
-          std::min<size_t>(slice.get_operator_context(node).memory_budget.get_root_limit_bytes(),
-                           exchange.receiver_memory_bytes) /
-          kMemoryLimitDivisor / exchange.senders.size();
+          std::min<size_t>(limit_bytes, exchange.receiver_memory_bytes) / divisor /
+          exchange.senders.size();
     }
     std::vector<Address> receivers = get_remote_addresses(environment, state_.receivers);
     if (receivers.size() < state_.receivers.size()) {

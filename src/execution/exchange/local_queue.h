@@ -5,6 +5,8 @@
 
 #include "common/mutex.h"
 #include "common/vector.h"
+#include "execution/containers/spillable_batch.h"
+#include "execution/pipeline/blocked_task_memory.h"
 #include "network/stream.h"
 
 namespace mpp {
@@ -13,14 +15,18 @@ namespace mpp {
 // encoded. It blocks, closes and ends like a network stream. Thread-safe.
 class LocalQueue {
  public:
-  LocalQueue(WakeCallback wake_sender, WakeCallback wake_receiver)
-      : wake_sender_(std::move(wake_sender)), wake_receiver_(std::move(wake_receiver)) {}
+  LocalQueue(WakeCallback wake_sender, WakeCallback wake_receiver, MemoryBudget& budget)
+      : wake_sender_(std::move(wake_sender)),
+        wake_receiver_(std::move(wake_receiver)),
+        memory_(budget) {}
 
   // Moves from `batch` only for kSent.
-  [[nodiscard]] SendResult send(Batch& batch);
+  [[nodiscard]] SendResult send(SpillableBatch& batch);
   void finish();
   [[nodiscard]] ReceiveResult receive(Batch& batch);
   void close();
+  // Spills the batches unless one was received since the previous call.
+  void spill_idle_batches(const SpillDirectory& directory);
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:
@@ -29,7 +35,9 @@ class LocalQueue {
   const WakeCallback wake_sender_;
   const WakeCallback wake_receiver_;
   Mutex mutex_;
-  std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);
+  std::deque<SpillableBatch> batches_ ABSL_GUARDED_BY(mutex_);
+  BlockedTaskMemory memory_ ABSL_GUARDED_BY(mutex_);
+  bool is_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_finished_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_closed_ = false;
 };

@@ -123,6 +123,8 @@ class ProbeSpillWriter final : public PipelineWriter {
   explicit ProbeSpillWriter(SpilledSide& side) : writer_(side) {}
   void write(Batch batch) override { writer_.write(std::move(batch)); }
   void finish() override { writer_.flush(); }
+  [[nodiscard]] size_t count_held_bytes() const override { return writer_.get_buffered_bytes(); }
+  void spill_rows(const SpillDirectory& /*directory*/) override { writer_.flush(); }
 
  private:
   SpilledSide::Writer writer_;

@@ -29,6 +29,7 @@ class JoinProber final : public Transform {
              BuildMatches& build_matches, const EvaluationContext& context);
 
   TransformResult transform(Batch& input, Batch& output) override;
+  [[nodiscard]] bool accepts_copied_input() const override { return true; }
 
   // For a build side that is joined chunk by chunk, call this before each input batch with its
   // states after the earlier chunks. Rows that depend on all chunks are emitted with the last one.

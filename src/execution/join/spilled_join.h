@@ -32,6 +32,7 @@ class SpilledSide {
     explicit Writer(SpilledSide& side) : side_(side) {}
     void write(Batch batch);
     void flush();
+    [[nodiscard]] size_t get_buffered_bytes() const { return buffer_.get_byte_count(); }
 
    private:
     SpilledSide& side_;

@@ -120,6 +120,7 @@ class TableScan final : public PhysicalOperator {
       batches.push_back(std::exchange(batch, {}));
     }
     if (!batches.empty()) difference_ = std::make_unique<DifferenceRows>(get_scan(), batches);
+    reservation_.resize(difference_ ? difference_->get_byte_count() : 0);
     std::exchange(unread_difference_, nullptr)->remove_scan();
   }
 

@@ -31,6 +31,8 @@ class Transform {
   virtual TransformResult transform(Batch& input, Batch& output) = 0;
   // Called after the task's last input, until it returns false, to emit the rows held back.
   virtual bool flush(Batch& /*output*/) { return false; }
+  // Returns whether the input after kHasMoreOutput may be a copy with other arrays.
+  [[nodiscard]] virtual bool accepts_copied_input() const { return false; }
 };
 
 enum class SinkState {

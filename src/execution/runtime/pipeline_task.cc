@@ -25,7 +25,9 @@ PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
 TaskResult PipelineTask::run(TaskClock::time_point deadline) {
   if (slice_.query.environment.is_timed) step_start_ = TaskClock::now();
   const CancellationScope cancellation(slice_.query.evaluation.is_cancelled);
+  blocked_memory_.release();
   const TaskResult result = process_batches(deadline);
+  if (result == TaskResult::kBlocked) reserve_held_rows();
   for (size_t step_index = 0; step_index < row_counts_.size(); ++step_index) {
     const uint64_t row_count = std::exchange(row_counts_[step_index], 0);
     for (auto* owner : pipeline_.steps[step_index].row_owners) owner->row_count += row_count;
@@ -38,11 +40,7 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
   do {
     const SinkState sink_state = writer_->flush();
     record_step(sink_step_index, 0);
-    if (sink_state == SinkState::kBlocked) {
-      reserve_pending_inputs();
-      return TaskResult::kBlocked;
-    }
-    blocked_memory_.release();
+    if (sink_state == SinkState::kBlocked) return TaskResult::kBlocked;
     if (is_writer_finished_) return TaskResult::kFinished;
 
     if (!pending_inputs_.empty()) {
@@ -77,18 +75,21 @@ void PipelineTask::limit_batch(size_t stage_index, Batch& batch) {
   batch = slice_rows(batch, 0, row_count);
 }
 
-void PipelineTask::reserve_pending_inputs() {
-  const auto try_reserving = [this] {
-    size_t byte_count = 0;
-    for (const PendingInput& input : pending_inputs_) byte_count += input.rows.get_memory_bytes();
-    return blocked_memory_.resize(byte_count);
-  };
-  if (pending_inputs_.empty() || try_reserving()) return;
+void PipelineTask::reserve_held_rows() {
+  size_t byte_count = writer_->count_held_bytes() + (reader_ ? reader_->count_held_bytes() : 0);
+  for (const PendingInput& input : pending_inputs_) byte_count += input.rows.get_memory_bytes();
+  blocked_memory_.resize(byte_count);
+}
+
+void PipelineTask::spill_rows() {
+  const SpillDirectory& directory = slice_.query.spill_directory;
+  if (reader_) reader_->spill_rows(directory);
   for (PendingInput& input : pending_inputs_) {
-    // A transform may refer to the arrays of an input that it has seen.
-    if (!input.is_resumed) input.rows.spill_rows(slice_.query.spill_directory);
+    if (!input.is_resumed || stages_[input.stage_index]->accepts_copied_input())
+      input.rows.spill_rows(directory);
   }
-  try_reserving();
+  writer_->spill_rows(directory);
+  reserve_held_rows();
 }
 
 void PipelineTask::push_batch(size_t stage_index, Batch batch, bool is_resumed) {

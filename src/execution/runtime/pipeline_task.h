@@ -24,6 +24,8 @@ class PipelineTask {
 
   // Processes batches until `deadline` or until the query is cancelled.
   TaskResult run(TaskClock::time_point deadline);
+  // Moves the rows of a blocked task to temporary files.
+  void spill_rows();
   // Returns false once the source has no more rows for this task.
   [[nodiscard]] bool is_reading() const { return reader_ != nullptr; }
 
@@ -37,8 +39,8 @@ class PipelineTask {
   };
 
   TaskResult process_batches(TaskClock::time_point deadline);
-  // Charges the pending inputs of a blocked task to the budget, or spills them.
-  void reserve_pending_inputs();
+  // Charges the rows of a blocked task to the budget.
+  void reserve_held_rows();
   void push_batch(size_t stage_index, Batch batch, bool is_resumed = false);
   // Cuts `batch` to kMaxBatchStringBytes, and queues the other rows.
   void limit_batch(size_t stage_index, Batch& batch);

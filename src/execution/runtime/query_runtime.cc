@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <algorithm>
 
+#include "execution/containers/payload_spill.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
@@ -76,9 +77,11 @@ struct QueryRuntime::Slice {
 
   // These are guarded by mutex_.
   size_t unfinished_task_count = 0;
-  std::vector<PipelineTask*> blocked_tasks;
+  std::vector<WorkItem> blocked_tasks;
   // A task that blocks is suspended only if no wake-up has arrived since it was resumed.
   uint64_t wake_count = 0;
+  // At the last call of spill_idle_rows().
+  std::optional<uint64_t> idle_wake_count;
 
   // Adds tasks until there are `task_count`, or max_task_count if that is less.
   void create_tasks(size_t task_count) {
@@ -167,7 +170,8 @@ void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
     child_slice = is_sender ? &add_slice(node) : nullptr;
     if (is_sender && std::ranges::count(get_receivers(*exchange, node_index), node_index) > 0) {
       context_.local_queues[node.id] =
-          std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake);
+          std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake,
+                                       *context_.environment.memory_budget);
     }
   }
   if (enclosing_slice != nullptr && find_scanned_plan_index(node)) {
@@ -182,7 +186,7 @@ void QueryRuntime::wake_slice(Slice& slice) {
     const MutexLock lock(mutex_);
     ++slice.wake_count;
     if (slice.blocked_tasks.empty()) return;
-    for (PipelineTask* task : slice.blocked_tasks) ready_items_.push_back({&slice, task});
+    for (const WorkItem& item : slice.blocked_tasks) ready_items_.push_back({&slice, item.task});
     slice.blocked_tasks.clear();
   }
   if (callbacks_.on_ready) callbacks_.on_ready();
@@ -190,6 +194,36 @@ void QueryRuntime::wake_slice(Slice& slice) {
 
 void QueryRuntime::wake_slices() {
   for (const auto& slice : slices_) wake_slice(*slice);
+}
+
+void QueryRuntime::request_task_spills(Slice& slice) {
+  if (std::exchange(slice.idle_wake_count, slice.wake_count) != slice.wake_count) return;
+  for (const WorkItem& item : slice.blocked_tasks) {
+    if (!item.spills_rows) ready_items_.push_back({&slice, item.task, true});
+  }
+  std::erase_if(slice.blocked_tasks, [](const WorkItem& item) { return !item.spills_rows; });
+}
+
+void QueryRuntime::spill_idle_rows() {
+  {
+    const MutexLock lock(mutex_);
+    if (error_ || is_finished_) return;
+    // Keeps the operators from being destroyed.
+    ++running_item_count_;
+    for (const auto& slice : slices_) request_task_spills(*slice);
+  }
+  try {
+    for (const auto& [plan_node_id, queue] : context_.local_queues)
+      queue->spill_idle_batches(context_.spill_directory);
+    const auto spill = std::make_shared<PayloadSpill>();
+    context_.environment.streams->evict_idle_payloads(
+        context_.environment.query_id, std::bind_front(&PayloadSpill::add_payload, spill));
+    spill->write_file(context_.spill_directory);
+  } catch (...) {
+    cancel(std::current_exception());
+  }
+  const MutexLock lock(mutex_);
+  --running_item_count_;
 }
 
 void QueryRuntime::cancel(std::exception_ptr error) {
@@ -252,7 +286,9 @@ TaskResult QueryRuntime::run_item(WorkItem item, TaskClock::time_point deadline,
   if (item.task == nullptr) {
     start_next_pipeline(slice);
   } else if (slice.sender == nullptr || !slice.sender->is_closed()) {
-    return run_task(slice, *item.task, deadline);
+    const TaskResult result = run_task(slice, *item.task, deadline);
+    if (result == TaskResult::kBlocked && item.spills_rows) item.task->spill_rows();
+    return result;
   } else {
     slice.context.wake();
   }
@@ -306,9 +342,9 @@ void QueryRuntime::finish_item(WorkItem item, TaskResult result, uint64_t wake_c
   } else if (result == TaskResult::kFinished) {
     if (--slice.unfinished_task_count == 0) ready_items_.push_front({&slice});
   } else if (result == TaskResult::kBlocked && slice.wake_count == wake_count) {
-    slice.blocked_tasks.push_back(item.task);
+    slice.blocked_tasks.push_back(item);
   } else {
-    ready_items_.push_back(item);
+    ready_items_.push_back({&slice, item.task});
   }
 }
 

@@ -38,6 +38,9 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   // Ends the query with `error` at the next batch boundary, unless it has already ended or failed.
   void cancel(std::exception_ptr error);
   void wake_slices();
+  // Spills the rows of the slices, local queues and inbound streams that have been idle since the
+  // previous call. A failure cancels the query. The caller must then call run_tasks().
+  void spill_idle_rows();
 
   [[nodiscard]] std::vector<OperatorStatistics> get_statistics() const;
 
@@ -47,6 +50,8 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   struct WorkItem {
     Slice* slice = nullptr;
     PipelineTask* task = nullptr;
+    // In ready_items_: the task spills its rows if it stays blocked. Otherwise: it has done so.
+    bool spills_rows = false;
   };
 
   QueryRuntime(size_t max_task_count, Callbacks callbacks);
@@ -54,6 +59,7 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   void add_shared_slices();
   void add_slices(const PlanNode& node, Slice* enclosing_slice);
   void wake_slice(Slice& slice);
+  void request_task_spills(Slice& slice) MPP_REQUIRES(mutex_);
   TaskResult run_item(WorkItem item, TaskClock::time_point deadline,
                       std::optional<SendBatch>& send_batch) ABSL_LOCKS_EXCLUDED(mutex_);
   TaskResult run_task(Slice& slice, PipelineTask& task, TaskClock::time_point deadline);

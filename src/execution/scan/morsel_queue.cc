@@ -85,6 +85,11 @@ void MorselQueue::take_remaining_groups(Morsel& morsel) {
   range_.begin_group = range_.end_group;
 }
 
+void MorselQueue::unpin_load() {
+  const MutexLock lock(mutex_);
+  range_load_ = make_unpinned_load(range_load_.get());
+}
+
 void MorselQueue::defer_morsel(SegmentLoad load) {
   const MutexLock lock(mutex_);
   if (!client_) client_ = background_reads_.loader->add_client(background_reads_.wake);

@@ -35,6 +35,8 @@ class MorselQueue {
   }
   // Precondition: has_loader().
   void defer_morsel(SegmentLoad load);
+  // Lets the cache evict the columns of the load whose morsels are being handed out.
+  void unpin_load();
 
  private:
   ReadResult start_next_range() MPP_REQUIRES(mutex_);

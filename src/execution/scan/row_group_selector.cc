@@ -88,8 +88,17 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
   }
 }
 
+void RowGroupSelector::release_columns() {
+  cursor_.release_columns();
+  load_ = make_unpinned_load(load_.get());
+  state_.morsels.unpin_load();
+  are_filters_unbound_ = segment_ != nullptr && !is_segment_pruned_;
+}
+
 ReadResult RowGroupSelector::select_next_group(RowSelection& selection) {
   selection.clear();
+  // The filters have accepted this segment before.
+  if (std::exchange(are_filters_unbound_, false)) bind_filters();
   if (morsel_.begin_group == morsel_.end_group) {
     const ReadResult result = state_.morsels.pop_morsel(morsel_, load_);
     if (result != ReadResult::kBatch) {
@@ -172,11 +181,7 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
   apply_each(error_free_end, undecided_filters_.end());
 }
 
-bool RowGroupSelector::begin_segment() {
-  load_directories();
-  CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
-  if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
-  cursor_.set_segment(*segment_->visible, *segment_->shard, access);
+bool RowGroupSelector::bind_filters() {
   // The filters that evaluate a dictionary begin last, because that work is wasted if the bounds of
   // another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
@@ -188,6 +193,15 @@ bool RowGroupSelector::begin_segment() {
     }
   }
   if (deleted_row_filter_) deleted_row_filter_->begin_segment();
+  return true;
+}
+
+bool RowGroupSelector::begin_segment() {
+  load_directories();
+  CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
+  if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
+  cursor_.set_segment(*segment_->visible, *segment_->shard, access);
+  if (!bind_filters()) return false;
   candidate_positions_.reset();
   if (state_.scan.sample_fraction < 1) {
     candidate_positions_ =

@@ -43,6 +43,9 @@ class RowGroupSelector {
   // has a loader.
   ReadResult select_next_group(RowSelection& selection);
 
+  // Lets the cache evict the columns of the current segment, which are opened again when needed.
+  void release_columns();
+
   // Returns whether select_next_group() would stay in the current segment.
   [[nodiscard]] bool has_next_group_in_morsel() const {
     return morsel_.begin_group < morsel_.end_group;
@@ -56,6 +59,8 @@ class RowGroupSelector {
   void begin_morsel();
   // Returns false if no row of the segment can pass.
   bool begin_segment();
+  // Returns false if a filter rejects all its rows.
+  bool bind_filters();
   void look_up_candidates();
   [[nodiscard]] bool is_segment_below_thresholds() const;
   bool is_group_below_thresholds(uint32_t group_index);
@@ -85,6 +90,8 @@ class RowGroupSelector {
   // The segment that the cursor and the filters are bound to, or null.
   const ScanSegment* segment_ = nullptr;
   bool is_segment_pruned_ = false;
+  // The filters refer to columns that release_columns() has released.
+  bool are_filters_unbound_ = false;
   uint32_t group_index_ = 0;
   // If set, only these positions of the segment can pass.
   std::optional<std::vector<uint32_t>> candidate_positions_;

@@ -48,6 +48,8 @@ class ScanReader final : public SourceReader {
     return ReadResult::kBatch;
   }
 
+  void spill_rows(const SpillDirectory& /*directory*/) override { selector_.release_columns(); }
+
  private:
   // The spare rows let most row groups be decoded at once, and any of a narrow scan.
   [[nodiscard]] uint32_t get_capacity() const { return target_row_count_ * 2; }

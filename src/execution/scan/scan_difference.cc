@@ -12,6 +12,8 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxSegmentBytes = size_t{16} << 20;
+// The hash with its index, the integer and the filter.
+constexpr size_t kIndexBytesPerDeletedRow = 32;
 // More deleted rows leave few row groups without one.
 constexpr uint32_t kMaxLocatedRowCount = 512;
 
@@ -83,12 +85,15 @@ DifferenceRows::DifferenceRows(const ScanOperator& scan, std::span<const Batch> 
     }
   }
   if (inserted.get_row_count() > 0) store_inserted_rows(scan, inserted.finish());
-  if (deleted.get_row_count() == 0) return;
-  locating_columns_.resize(scan.columns.size());
-  if (deleted.get_row_count() <= kMaxLocatedRowCount)
-    store_locating_columns(scan, located.finish());
-  deleted_identities_ = deleted.finish();
-  index_deleted_rows();
+  if (deleted.get_row_count() > 0) {
+    byte_count_ += deleted.get_byte_count() + deleted.get_row_count() * kIndexBytesPerDeletedRow;
+    locating_columns_.resize(scan.columns.size());
+    if (deleted.get_row_count() <= kMaxLocatedRowCount)
+      store_locating_columns(scan, located.finish());
+    deleted_identities_ = deleted.finish();
+    index_deleted_rows();
+  }
+  total_bytes_ += byte_count_;
 }
 
 void DifferenceRows::store_locating_columns(const ScanOperator& scan, const Batch& rows) {
@@ -106,12 +111,13 @@ void DifferenceRows::store_inserted_rows(const ScanOperator& scan, const Batch& 
   std::vector<ColumnNumber> column_numbers;
   for (const ScanColumn& column : scan.columns)
     column_numbers.push_back(column.schema.column_number);
-  inserted_rows_.segments.insert_segment(
-      {.segment = Segment::from_bytes(encode_segment(column_numbers, rows, {})),
-       .shard_id = kInvalidShardId,
-       .segment_id = inserted_rows_.segments.get_last_id() + 1,
-       .row_count = rows.row_count},
-      {});
+  const std::string bytes = encode_segment(column_numbers, rows, {});
+  byte_count_ += bytes.size();
+  inserted_rows_.segments.insert_segment({.segment = Segment::from_bytes(bytes),
+                                          .shard_id = kInvalidShardId,
+                                          .segment_id = inserted_rows_.segments.get_last_id() + 1,
+                                          .row_count = rows.row_count},
+                                         {});
 }
 
 void DifferenceRows::index_deleted_rows() {

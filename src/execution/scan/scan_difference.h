@@ -4,6 +4,7 @@
 // filter treats them like stored rows. Its deleted rows are removed from each row group's
 // selection.
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,12 @@ class DifferenceRows {
  public:
   // `batches` have the columns of `scan`, followed by the sign.
   DifferenceRows(const ScanOperator& scan, std::span<const Batch> batches);
+  DifferenceRows(const DifferenceRows&) = delete;
+  ~DifferenceRows() { total_bytes_ -= byte_count_; }
+
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  // Returns the sum of get_byte_count() in this process.
+  [[nodiscard]] static size_t get_total_bytes() { return total_bytes_; }
 
   // Returns `table` with the inserted rows, as a shard with kInvalidShardId.
   [[nodiscard]] std::shared_ptr<const TableSnapshot> add_inserted_rows(
@@ -31,6 +38,8 @@ class DifferenceRows {
   // `hash` is the hash_keys() of that row.
   [[nodiscard]] bool is_deleted(const Batch& identities, uint32_t row, uint64_t hash) const;
 
+  static inline std::atomic<size_t> total_bytes_ = 0;
+  size_t byte_count_ = 0;
   ShardSnapshot inserted_rows_;
   // Indexes in ScanOperator::columns.
   std::vector<size_t> identity_indexes_;

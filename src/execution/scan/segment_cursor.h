@@ -18,7 +18,7 @@ class SegmentCursor {
       : columns_(columns), encoded_columns_(columns.size()) {}
 
   void set_segment(const VisibleSegment& visible, const ShardSnapshot& shard, CacheAccess access);
-  // Lets the cache evict the columns. Call set_segment() before any other method.
+  // Lets the cache evict the columns. Pointers to them become invalid.
   void release_columns() { std::ranges::fill(encoded_columns_, std::nullopt); }
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] uint32_t get_group_count() const { return get_row_group_count(row_count_); }

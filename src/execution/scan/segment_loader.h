@@ -34,6 +34,14 @@ struct SegmentLoad {
   std::vector<std::shared_ptr<const EncodedColumn>> loaded_columns;
 };
 
+// Returns a copy of `load` that lets the cache evict its columns, or null if `load` is null.
+inline std::shared_ptr<const SegmentLoad> make_unpinned_load(const SegmentLoad* load) {
+  if (load == nullptr) return nullptr;
+  const auto copy = std::make_shared<SegmentLoad>(*load);
+  copy->loaded_columns.clear();
+  return copy;
+}
+
 // Reads segment files for all scans of a data node, so that executor threads do not wait for the
 // disk. Scans accept their segments in any order, so the loader next reads the segment whose
 // waiting scans have the highest total weight (see README.md), and one read serves them all.
