@@ -18,7 +18,10 @@
   partition and the last command that may have moved a row out of it. A recheck raises 40001 if the row's versions end in
   the transaction's own removal, by that command or an earlier one. A bulk modification notes a partition only if
   another one has received updated rows.
-- **Cost:** A false 40001 remains if the statement deletes a concurrently updated row or moves it between shards, and then
-  moves another row out of its partition. Exactness would need a second kind of move in the nodes' deletion records.
-  For the same reason, a row that is deleted after a move between shards raises 27000, where PostgreSQL skips it.
+- **Third fix:** A row that a function had moved to another shard still raised 27000 after its deletion, and 40001 after the partition
+  move of another row, where PostgreSQL skips it. If an enclosing statement may recheck the table, the session now records the new ctid of
+  each changed key, and the recheck follows those. A first version missed the moves of a bulk modification, which therefore leaves such a
+  statement to the coordinator.
+- **Cost:** Such a nested change of a distribution key passes its rows through the coordinator, and keeps about 80 bytes for each until
+  the transaction ends. A move outside a function of the rechecking statement, as between two fetches of a locking cursor, is not recorded.
 - **Test:** `tests/writes/test_row_read_ahead.py`.

@@ -59,6 +59,7 @@
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/query/planning/view_expansion.h"
 #include "coordinator/write/foreign_commits.h"
+#include "coordinator/write/moved_rows.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/cursor_failures.h"
 #include "postgres/error_boundary.h"
@@ -249,8 +250,9 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   };
   const auto find_effect = [&] { return find_plan_effect(query->planstate); };
   run_with_statement_snapshot([&] {
-    run_as_modification(query,
-                        [&] { track_statement_run(query->snapshot, run_plan, find_effect); });
+    run_as_modification(query, [&] {
+      track_rechecks(*query, [&] { track_statement_run(query->snapshot, run_plan, find_effect); });
+    });
   });
 }
 

@@ -490,7 +490,7 @@ def assert_same_recheck(connect, function_body, statement):
             outcome = executor.submit(capture_outcome, connection, statement)
             wait_until_blocked(observer, connection)
             holder.execute("COMMIT")
-            outcomes.append((outcome.result().sqlstate, holder.execute("TABLE t").fetchall()))
+            outcomes.append((outcome.result().sqlstate, sorted(holder.execute("TABLE t"))))
         holder.execute("DROP TABLE t")
     assert outcomes[1] == outcomes[0]
 
@@ -533,7 +533,7 @@ def test_recheck_finds_a_partition_move_among_other_changes(connect, function_bo
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's versions end with its shard")
+@pytest.mark.parametrize("min_row_count", [-1, 0], ids=["coordinator", "nodes"])
 @pytest.mark.parametrize(
     ("later_change", "statement"),
     [
@@ -542,13 +542,32 @@ def test_recheck_finds_a_partition_move_among_other_changes(connect, function_bo
             "INSERT INTO t VALUES (50, 0); UPDATE t SET id = 100 WHERE id = 50",
             "SELECT * FROM t WHERE EXISTS (TABLE changed) FOR UPDATE",
         ),
+        (
+            "UPDATE t SET id = 4; UPDATE t SET id = 5, total = 5; DELETE FROM t",
+            "DELETE FROM t WHERE EXISTS (TABLE changed)",
+        ),
+        (
+            "MERGE INTO t USING (SELECT) ON true WHEN MATCHED THEN UPDATE SET id = 1;"
+            " DELETE FROM t",
+            "UPDATE t SET total = 4 WHERE EXISTS (TABLE changed)",
+        ),
+        ("UPDATE t SET total = 9", "UPDATE t SET total = 4 WHERE EXISTS (TABLE changed)"),
+        (
+            "BEGIN UPDATE t SET id = 1; RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN END;"
+            " UPDATE t SET id = 100",
+            "SELECT * FROM t WHERE EXISTS (TABLE changed) FOR UPDATE",
+        ),
     ],
-    ids=["deletion", "move_of_another_row"],
+    ids=["deletion", "move_of_another_row", "three_moves", "merge", "update", "rollback"],
 )
-def test_recheck_skips_a_row_that_has_left_its_shard(connect, later_change, statement):
+def test_recheck_skips_a_row_that_has_left_its_shard(
+    connect, later_change, statement, min_row_count
+):
+    # The first UPDATE waits for the holder, so that the nodes could apply the others.
     assert_same_recheck(
         connect,
-        f"UPDATE t SET id = 3; {later_change}",
+        f"""SET mpp.bulk_modification_rows = {min_row_count};
+            UPDATE t SET total = 7; UPDATE t SET id = 3; {later_change}""",
         f"WITH changed AS MATERIALIZED (SELECT move_row()) {statement}",
     )
 

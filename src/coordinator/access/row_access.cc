@@ -13,6 +13,7 @@
 #include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/foreign_key_checks.h"
+#include "coordinator/write/moved_rows.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
@@ -213,8 +214,8 @@ TM_Result lock_last_version(Relation relation, RowCache& cache, int64_t& locator
   const int64_t first_locator = locator;
   TM_Result result = lock_version(relation, cache, locator, request, failure);
   if (result != TM_SelfModified || !failure.traversed) return result;
-  const RowResult last = cache.read_last_version(first_locator);
-  locator = make_row_locator(get_locator_shard(first_locator), last.row_id);
+  locator = first_locator;
+  const RowResult last = follow_moves(cache, locator);
   result = last.status == RowStatus::kOk ? lock_version(relation, cache, locator, request, failure)
                                          : convert_status(last, request, failure);
   failure.traversed = true;
@@ -452,6 +453,8 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
         relation, command_id, slot,
         {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
          old_row.has_update_intent});
+    if (*lock_mode == LockTupleExclusive)
+      record_move(cache.get_table(), command_id, locator, slot->tts_tid);
     return result;
   });
   if (outcome != TM_Ok) return outcome;

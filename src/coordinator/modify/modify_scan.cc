@@ -13,6 +13,7 @@
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/write/moved_rows.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
@@ -221,6 +222,8 @@ class Modification {
     // The nodes would also change the rows that this snapshot does not see.
     if (!has_few_rows_ && root_->ss.ps.state->es_crosscheck_snapshot != InvalidSnapshot)
       table_->result.rollback_reason = "the action of a foreign key at REPEATABLE READ";
+    if (!has_few_rows_ && table_->input.layout.is_distribution_key_assigned && are_moves_recorded())
+      table_->result.rollback_reason = "an enclosing statement that may recheck the moved rows";
     const bool runs_on_nodes = !needs_postgres();
     for (int attempt_count = 1; runs_on_nodes; ++attempt_count) {
       ExecProcNode(change_scan_);

@@ -19,6 +19,12 @@ struct PendingReferences {
   BatchBuilder values;
 };
 
+struct RowMove {
+  CommandId command_id = InvalidCommandId;
+  // Of the new version.
+  ItemPointerData item_pointer{};
+};
+
 // All that the session keeps about rows of distributed tables during one transaction.
 struct TransactionWrites {
   WriteBuffers buffers;
@@ -34,6 +40,8 @@ struct TransactionWrites {
   // The last command that may have moved a row out of a partition, by the OID of the partition and
   // the xid of the subtransaction, which may have aborted.
   std::map<Oid, std::map<TransactionId, CommandId>> partition_moves;
+  // By the storage and the locator of the old version; see moved_rows.h.
+  std::map<std::pair<StorageId, int64_t>, RowMove> row_moves;
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;
@@ -79,7 +87,7 @@ void discard_transaction_writes();
 void discard_subtransaction_writes(SubTransactionId subtransaction_id);
 
 // The data nodes do not distinguish a move to another partition from a move to another shard, which
-// is a plain update to PostgreSQL, and nothing links a moved row to its later versions. The session
+// is a plain update to PostgreSQL, and do not link a moved row to its later versions. The session
 // therefore notes which commands may have moved any row out of a partition. Throws PostgresError.
 void note_partition_move(Oid partition_oid, CommandId command_id);
 bool has_partition_move_since(Oid partition_oid, CommandId first_command_id);

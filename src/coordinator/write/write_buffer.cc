@@ -219,7 +219,8 @@ WriteBuffer& WriteBuffers::get_buffer(Relation relation, CommandId command_id) {
   const StorageId storage_id = table->schema.storage_id;
   const auto found = buffers_.find(storage_id);
   const bool is_tracked = relation->trigdesc != nullptr || table->has_checked_index ||
-                          commands_with_final_ctids_.contains(command_id);
+                          commands_with_final_ctids_.contains(command_id) ||
+                          are_rows_tracked(command_id);
   if (found != buffers_.end() &&
       found->second->get_subtransaction_id() == GetCurrentSubTransactionId()) {
     WriteBuffer& buffer = *found->second;

@@ -39,6 +39,11 @@ class WriteBuffers {
                   RowVersion replaced_version = {});
   // Makes the command write each row at once, so that its ctid is not provisional.
   void require_final_ctids(CommandId command_id);
+  // Makes the provisional ctids of the command resolvable. Precondition: it has buffered no row.
+  void track_rows(CommandId command_id) { tracked_commands_.insert(command_id); }
+  [[nodiscard]] bool are_rows_tracked(CommandId command_id) const {
+    return tracked_commands_.contains(command_id);
+  }
   void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved);
 
   // Inserts the row at once and sets the slot's ctid, unless it returns a conflict.
@@ -91,6 +96,7 @@ class WriteBuffers {
   std::list<std::unique_ptr<WriteBuffer>> unacknowledged_buffers_;
   ProvisionalLocators provisional_locators_;
   std::set<CommandId> commands_with_final_ctids_;
+  std::set<CommandId> tracked_commands_;
 };
 
 }  // namespace mpp
