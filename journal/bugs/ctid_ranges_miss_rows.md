@@ -8,7 +8,7 @@
   depend on the size: equality, comparisons between rows, lower bounds, hashes and remainders. Each upper bound of the ctid or its
   block number passes through `mpp.check_ctid_bound`, which raises 0A000 for a bound at or after the size, unless it is the ctid of a row.
   Any other condition raises 0A000 during planning. The size is the one that the client has read, since the table may
-  have grown. `pg_relation_size(table, 'main')` reported one page, and now reports the table's size.
+  have grown. `pg_relation_size(table, 'main')` reported one page, and now reports the table's size. A table with rows has at least one block.
 - **First attempt:** A check of each scan's filters for known bad comparisons. It missed joins, `FILTER`, `ANY`, rows, text, and offsets such as
   `(n,291)`: 20 of the 28 forms in the test.
 - **Rejected:**

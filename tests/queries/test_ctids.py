@@ -209,6 +209,8 @@ def test_uses_that_do_not_depend_on_the_size_have_the_results_of_postgres(oracle
         """SELECT id FROM (SELECT id, ctid, row_number() OVER (PARTITION BY id ORDER BY ctid) n
             FROM events) rows WHERE n > 1""",
         "SELECT id FROM events GROUP BY id HAVING count(ctid) > 1 AND min(ctid) < max(ctid)",
+        "SELECT id FROM events GROUP BY id HAVING (array_agg(id ORDER BY ctid))[1] < 5",
+        "SELECT id FROM events GROUP BY id HAVING string_agg(id::text, '' ORDER BY ctid) < '2'",
         "SELECT id FROM events GROUP BY id HAVING cardinality(array_agg(ctid)) = 3",
         """SELECT count(*) FROM events WHERE ctid IN
             (SELECT unnest((array_agg(ctid))[2:]) FROM events GROUP BY id)""",
@@ -235,6 +237,24 @@ def test_ranges_between_the_ctids_of_rows_have_all_rows(connection):
     ).fetchall()
     statement = "DELETE FROM events WHERE ctid BETWEEN %s AND %s"
     assert sum(connection.execute(statement, bounds).rowcount for bounds in ranges) == 100
+
+
+def test_stored_ctids_of_rows_are_valid_bounds(connection):
+    connection.execute(
+        """CREATE TABLE events AS SELECT true FROM generate_series(1, 4000);
+        CREATE TABLE kept USING heap AS SELECT ctid AS address FROM events"""
+    )
+    # Every bound is then in the last block.
+    assert count_blocks(connection) == 1
+    query = "SELECT FROM events JOIN kept ON events.ctid = address WHERE events.ctid < address"
+    assert connection.execute(query).rowcount == 0
+
+
+def test_table_with_rows_has_a_block_to_walk(connection):
+    connection.execute("CREATE TABLE events (id int)")
+    assert count_blocks(connection) == 0
+    connection.execute("INSERT INTO events VALUES (1)")
+    assert count_blocks(connection) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range is on another table")

@@ -85,7 +85,7 @@ class BoundCheck {
     const uint64_t end_block = starts_block ? block : block + 1;
     if (!is_last_block(static_cast<double>(end_block))) return;
     if (offset != 0 && offset <= kMaxRowOffset &&
-        is_row_ctid(bound, starts_block || offset == MaxHeapTuplesPerPage))
+        is_row_ctid(bound, starts_block || (is_inclusive && offset == MaxHeapTuplesPerPage)))
       return;
     throw_range_error(static_cast<double>(end_block));
   }

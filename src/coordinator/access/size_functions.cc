@@ -1,5 +1,6 @@
 #include "coordinator/access/size_functions.h"
 
+#include <algorithm>
 #include <array>
 
 #include "coordinator/catalog/extension.h"
@@ -98,6 +99,8 @@ Datum get_size(FunctionCallInfo call, Oid original_oid, PGFunction get_local_siz
     if (!table) return -1;
     uint64_t total = 0;
     for (const auto& [node_index, size] : measure_on_nodes(*table)) total += size.byte_count;
+    // A client that walks the blocks of a table with rows must find one.
+    if (total > 0) total = std::max<uint64_t>(total, BLCKSZ);
     note_reported_size(table->schema.storage_id, total);
     return static_cast<int64>(total);
   });

@@ -201,7 +201,6 @@ Form get_result_form(Node* node, Form input) {
     case T_RangeTblFunction:
     case T_RelabelType:
     case T_RowExpr:
-    case T_TargetEntry:
       return input;
     default:
       return Form::kUnknown;
@@ -236,6 +235,11 @@ class ConditionGuard {
       case T_Param:
         if (as<Param>(node)->paramkind != PARAM_SUBLINK) return {};
         return trace_column(scope.tested_query, as<Param>(node)->paramid, scope);
+      case T_TargetEntry: {
+        // The sort key of an aggregate is no part of its result.
+        const Lineage value = trace(as<TargetEntry>(node)->expr, scope);
+        return as<TargetEntry>(node)->resjunk ? Lineage() : value;
+      }
       case T_SubLink:
         return trace_sublink(*as<SubLink>(node), scope);
       case T_SubscriptingRef:
