@@ -11,7 +11,7 @@
   is computed once. Only after an error does PostgreSQL repeat it for each outer row, with the filter. For 300 lookups in
   a view over 2 million rows, single runs on a busy machine took 34 ms without an error and 302 ms with one.
 - **Volatile filters** cannot be copied, and a repetition would evaluate their side effects twice. A first rule looked only at
-  the direct parent, and missed nested, sorted and united views, and a filter beside a subquery. A computed column now counts like
+  the direct parent, and missed nested, sorted and united views, and a filter beside a subquery. A computed or virtual column now counts like
   a join: PostgreSQL's planner places the filter, and the nodes run only the scans and aggregations below it. Cost: the
   subqueries, sorts and unions between such a filter and the view run on the coordinator. The random test then showed
   that one placeholder in a set operation kept all filters from its other branches.

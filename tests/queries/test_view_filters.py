@@ -121,6 +121,18 @@ def test_volatile_filter_precedes_the_select_list_of_a_view_in_a_subplan(oracle,
         oracle.assert_same_outcome(statement)
 
 
+def test_volatile_filter_precedes_a_virtual_column(oracle):
+    create_schema(oracle, "grouped")
+    oracle.execute(
+        "ALTER TABLE lines ADD price int GENERATED ALWAYS AS (amount / quantity) VIRTUAL"
+    )
+    for source in ["lines", "(SELECT * FROM lines ORDER BY store_id) sorted"]:
+        for condition in ["true", "store_id IN (SELECT store_id FROM lines)"]:
+            oracle.assert_same_result(
+                f"SELECT sum(price) FROM {source} WHERE {VOLATILE_FILTER} AND {condition}"
+            )
+
+
 def test_view_below_a_volatile_filter_is_grouped_on_the_nodes(oracle):
     create_schema(oracle, "grouped")
     for statement in VOLATILE_STATEMENTS:

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/volatile_filters.h"
 
 #include "coordinator/query/analysis/function_properties.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
@@ -23,6 +24,11 @@ bool has_computed_column(const Query& query) {
     }
   }
   return false;
+}
+
+bool has_virtual_column(Oid table_oid) {
+  const OpenRelation table(table_oid);
+  return table->rd_att->constr != nullptr && table->rd_att->constr->has_generated_virtual;
 }
 
 bool may_move_below_item(const Query& query, Node* item, FilterProperties filter);
@@ -55,6 +61,8 @@ bool may_move_below_item(const Query& query, Node* item, FilterProperties filter
     case T_RangeTblRef: {
       const RangeTblEntry* entry = rt_fetch(as<RangeTblRef>(item)->rtindex, query.rtable);
       if (entry->rtekind == RTE_SUBQUERY) return may_move_into_subquery(entry->subquery, filter);
+      if (entry->rtekind == RTE_RELATION)
+        return filter.has_side_effect && has_virtual_column(entry->relid);
       // PostgreSQL may inline the query of a CTE or of a function.
       return entry->rtekind == RTE_CTE || entry->rtekind == RTE_FUNCTION;
     }
