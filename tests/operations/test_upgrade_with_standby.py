@@ -74,3 +74,23 @@ def test_previous_standby_is_not_promoted_under_the_new_version(hosts, previous_
     hosts.coordinator.kill()
     hosts.promote()
     assert hosts.fetch_balance() == 7
+
+
+def test_repeated_attachment_updates_the_remaining_databases(hosts):
+    hosts.execute("CREATE DATABASE warehouse")
+    restart_server(hosts, hosts.standby, BIN_DIRECTORY)
+    hosts.wait_for_attachment()
+    hosts.coordinator.kill()
+    hosts.promote()
+    with hosts.connect() as connection:
+        address = connection.info.dsn
+    with psycopg.connect(address, dbname="warehouse", password=hosts.password) as connection:
+        # Its lock blocks the replacement of this view.
+        connection.execute("TABLE mpp.tables")
+        assert (
+            hosts.run("attach-standby", hosts.standby, "--timeout=5", check=False).returncode != 0
+        )
+        connection.commit()
+        hosts.run("attach-standby", hosts.standby)
+        query = "SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'"
+        assert connection.execute(query).fetchall() == hosts.execute(query) != [("0.3.0",)]

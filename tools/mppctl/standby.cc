@@ -117,10 +117,10 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
     Connection connection = connect_to_node(config, *partner, timeout_seconds);
     const bool is_replica = connection.fetch_value("SELECT pg_is_in_recovery()") == "t";
     const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
-    if (is_replica) {
-      const bool has_won = status && status->state.role == CoordinatorRole::kPromoting;
-      return PartnerState{true, has_won ? UINT32_MAX : 0};
-    }
+    // The status has the new timeline only one tick after the end of recovery.
+    if (status && status->state.role == CoordinatorRole::kPromoting)
+      return PartnerState{is_replica, UINT32_MAX};
+    if (is_replica) return PartnerState{true};
     if (!status || status->state.role == CoordinatorRole::kStandby) return PartnerState{};
     // The data nodes have rejected the partner, for example as left over from before a restore.
     if (status->history_state == mpp::HistoryState::kOutdated) return PartnerState{};
@@ -471,6 +471,8 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
           fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
       // A coordinator that waits for a lost standby answers no query of a catalog.
       const std::optional<mpp::PartnerStatus> status = fetch_status(*connection);
+      if (status && status->state.role == CoordinatorRole::kPromoting)
+        throw_error("its promotion is not complete");
       // One that still runs the previous release keeps its extension until its own restart.
       const bool needs_current_extension =
           status && status->state.role == CoordinatorRole::kAlone &&

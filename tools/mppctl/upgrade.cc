@@ -279,7 +279,7 @@ void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool m
   for (const auto& row :
        connect_to_node(config, node)
            .execute_statement("SELECT datname, datallowconn FROM pg_database WHERE datname <> "
-                              "'template0' AND datconnlimit <> -2")) {
+                              "'template0' AND datconnlimit <> -2 ORDER BY datname = 'postgres'")) {
     if (may_skip && row[1] == "f") {
       fmt::print(stderr,
                  "Database \"{}\" allows no connections; once it does, run ALTER EXTENSION pg_mpp "
