@@ -164,7 +164,9 @@ bool ShardController::try_mark_stale(ShardId shard_id, ReplicaLocation replica, 
 
 void ShardController::accept_data_loss(const LostShard& plan) {
   const Shard* shard = editor_.get_next().map.find_shard(plan.shard_id);
-  if (shard == nullptr || plan.state != RecoveryState::kNeedsAcceptance) return;
+  if (shard == nullptr || plan.state != RecoveryState::kNeedsAcceptance ||
+      editor_.get_published().cluster_version < kVerifiedRecoveryVersion)
+    return;
   std::optional<LostShard> current_plan = plan_recovery(editor_.get_next(), *shard);
   if (current_plan && contains_node(current_plan->alternative_nodes, plan.node_index))
     current_plan->node_index = plan.node_index;

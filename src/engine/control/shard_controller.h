@@ -33,7 +33,7 @@ class ShardController {
   bool try_mark_stale(ShardId shard_id, ReplicaLocation replica, int64_t timestamp);
   // Lets the recovery of a lost shard lose commits. Has no effect unless `plan` is still the
   // shard's entry in ControlSummary::lost_shards, with the state kNeedsAcceptance. Its `node_index`
-  // may be replaced by one of its `alternative_nodes`.
+  // may be replaced by one of its `alternative_nodes`. Has none before kVerifiedRecoveryVersion.
   void accept_data_loss(const LostShard& plan);
   // Repeats the failed jobs without further delay. Until the cluster is balanced, jobs then hold
   // back writers for as long as they need.

@@ -51,6 +51,7 @@ class LostShardSimulation : public Simulation {
     const ControlSummary summary = controller.make_summary();
     for (const LostShard& plan : summary.lost_shards) {
       if (plan.state != RecoveryState::kNeedsAcceptance || !plan.down_nodes.empty()) continue;
+      raise_cluster_version();
       controller.accept_data_loss(plan);
       accepted_losses_[plan.shard_id] = plan;
     }

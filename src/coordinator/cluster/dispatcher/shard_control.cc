@@ -122,12 +122,10 @@ void ShardControl::apply_session_requests() {
   if (state.is_retry_requested.exchange(false)) controller_.retry_jobs();
   if (state.is_data_loss_accepted.exchange(false)) {
     // The fence needs that version, and the loss may be that of the node which has prevented it.
-    // mppctl repeats the request.
-    if (get_cluster_version() < kVerifiedRecoveryVersion) {
+    // mppctl repeats the request, which has no effect until then.
+    if (get_cluster_version() < kVerifiedRecoveryVersion)
       controller_.raise_cluster_version(find_running_cluster_version());
-    } else {
-      controller_.accept_data_loss(state.accepted_loss.read_value());
-    }
+    controller_.accept_data_loss(state.accepted_loss.read_value());
   }
   if (const uint64_t version = state.requested_nodes.get_version();
       version != applied_nodes_version_ &&
