@@ -211,6 +211,8 @@ def test_uses_that_do_not_depend_on_the_size_have_the_results_of_postgres(oracle
         "SELECT id FROM events GROUP BY id HAVING count(ctid) > 1 AND min(ctid) < max(ctid)",
         "SELECT id FROM events GROUP BY id HAVING (array_agg(id ORDER BY ctid))[1] < 5",
         "SELECT id FROM events GROUP BY id HAVING string_agg(id::text, '' ORDER BY ctid) < '2'",
+        "SELECT count(*) FROM events GROUP BY ROLLUP (ctid) HAVING grouping(ctid) = 1",
+        "SELECT count(*) FROM events WHERE nullif(ctid, '(0,0)') IS NOT NULL",
         "SELECT id FROM events GROUP BY id HAVING cardinality(array_agg(ctid)) = 3",
         """SELECT count(*) FROM events WHERE ctid IN
             (SELECT unnest((array_agg(ctid))[2:]) FROM events GROUP BY id)""",
@@ -262,3 +264,9 @@ def test_block_range_of_copied_ctids_misses_no_row(events):
     events.execute("CREATE TABLE addresses AS SELECT ctid AS address FROM events")
     query = f"SELECT FROM addresses WHERE address < '({count_blocks(events) + 1},0)'"
     assert is_refused(events, query) or events.execute(query).rowcount == ROW_COUNT
+
+
+def test_long_chain_of_ctid_columns_does_not_exhaust_the_stack(events):
+    chain = ", ".join(f"c{n + 1} AS (TABLE c{n})" for n in range(12_000))
+    with pytest.raises(psycopg.errors.StatementTooComplex):
+        events.execute(f"WITH c0 AS (SELECT ctid FROM events), {chain} TABLE c12000")

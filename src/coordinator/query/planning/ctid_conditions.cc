@@ -17,6 +17,7 @@ extern "C" {
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
+#include "miscadmin.h"
 #include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
 #include "utils/array.h"
@@ -184,6 +185,10 @@ Form get_result_form(Node* node, Form input) {
       return get_call_form(node, as<Aggref>(node)->aggfnoid, input);
     case T_WindowFunc:
       return get_call_form(node, as<WindowFunc>(node)->winfnoid, input);
+    case T_GroupingFunc:
+      return Form::kNone;
+    case T_NullIfExpr:
+      return input <= Form::kText ? input : Form::kUnknown;
     case T_NullTest:
       return input == Form::kUnknown ? input : Form::kNone;
     case T_CaseExpr:
@@ -215,6 +220,8 @@ class ConditionGuard {
     if (node == nullptr) return {};
     // A recursive CTE finds its own entry.
     if (const auto [entry, is_new] = lineages_.try_emplace(node); !is_new) return entry->second;
+    // A chain of CTEs is deeper than the statement's tree.
+    call_postgres(check_stack_depth);
     const Lineage lineage = trace_node(node, scope, is_filter);
     return lineages_[node] = lineage;
   }
