@@ -3,7 +3,7 @@
 import pytest
 
 from harness import wait_until
-from harness.memory import get_peak_memory_mb
+from harness.memory import get_peak_memory_mb, get_process_peak_memory_mb
 
 ROW_COUNT = 240_000
 SETTINGS = {"mpp.memory_limit": "8MB", "mpp.exchange_memory": "256kB", "mpp.executor_threads": 3}
@@ -74,3 +74,16 @@ def test_memory_hardly_grows_with_stalled_joins(start_cluster):
     query = "SELECT count(*) FROM facts a JOIN facts b ON a.k = b.id"
     assert cluster.fetch_value(query) == ROW_COUNT - 1
     assert get_peak_memory_mb(cluster.data_nodes[0]) - first_peak_mb < 60
+
+
+@pytest.mark.needs_release_build
+def test_dispatcher_holds_small_messages(start_cluster):
+    cluster = start_cluster(8, {"mpp.executor_threads": 1})
+    cluster.execute("""CREATE TABLE documents AS
+        SELECT id, repeat(md5(id::text), 30) AS body FROM generate_series(1, 80000) AS id""")
+    (pid,) = cluster.coordinator.get_worker_pids("pg_mpp dispatcher")
+    cluster.execute("VACUUM documents")
+    initial_mb = get_process_peak_memory_mb(pid)
+    for _ in range(30):
+        open_cursor(cluster, "TABLE documents")
+    assert get_process_peak_memory_mb(pid) - initial_mb < 110

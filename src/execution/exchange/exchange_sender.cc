@@ -24,6 +24,9 @@ constexpr size_t kBufferBytesPerReceiver = size_t{128} << 10;
 constexpr size_t kMaxBufferBytes = size_t{2} << 20;
 // The limit while BlockedTaskMemory is exhausted. Encoded batches are not joined then.
 constexpr size_t kMinBufferBytes = size_t{128} << 10;
+// A stalled session leaves one message of each sender in the dispatcher's memory, so the senders of
+// a gather share kMaxBufferBytes, down to this size.
+constexpr size_t kMinGatherBufferBytes = size_t{64} << 10;
 // Encoded batches are joined up to this size, so that most streams take one message and no credit.
 constexpr size_t kMinMessageBytes = size_t{256} << 10;
 constexpr size_t kMaxUnsentBytes = size_t{4} << 20;
@@ -119,7 +122,10 @@ class ExchangeWriter final : public PipelineWriter {
 
   void write(Batch batch) override {
     is_memory_low_ = BlockedTaskMemory::is_exhausted(*state_.query.environment.memory_budget);
-    const size_t max_bytes = is_memory_low_ ? kMinBufferBytes : kMaxBufferBytes;
+    size_t max_bytes = kMaxBufferBytes;
+    if (state_.exchange.kind == ExchangeKind::kGather)
+      max_bytes = std::max(max_bytes / state_.exchange.senders.size(), kMinGatherBufferBytes);
+    if (is_memory_low_) max_bytes = std::min(max_bytes, kMinBufferBytes);
     // Very wide rows are sent in several messages, because the size of a message is limited.
     while (batch.row_count > 1 && batch.get_byte_count() > max_bytes) {
       const uint32_t row_count = batch.row_count / 2;

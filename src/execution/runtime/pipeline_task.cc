@@ -5,6 +5,12 @@
 #include "execution/long_computation.h"
 
 namespace mpp {
+namespace {
+
+// Twice the size of the messages while BlockedTaskMemory is exhausted.
+constexpr size_t kMaxRetainedBytes = size_t{256} << 10;
+
+}  // namespace
 
 PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
                            std::atomic<bool>& is_stopped)
@@ -28,6 +34,10 @@ TaskResult PipelineTask::run(TaskClock::time_point deadline) {
   blocked_memory_.release();
   const TaskResult result = process_batches(deadline);
   if (result == TaskResult::kBlocked) reserve_held_rows();
+  // Hundreds of queries can stall before any of them counts as idle.
+  if (blocked_memory_.get_byte_count() > kMaxRetainedBytes &&
+      BlockedTaskMemory::is_exhausted(*slice_.query.environment.memory_budget))
+    spill_rows();
   for (size_t step_index = 0; step_index < row_counts_.size(); ++step_index) {
     const uint64_t row_count = std::exchange(row_counts_[step_index], 0);
     for (auto* owner : pipeline_.steps[step_index].row_owners) owner->row_count += row_count;
