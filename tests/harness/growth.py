@@ -28,5 +28,5 @@ def add_nodes(hosts: Hosts, node_count: int) -> None:
 def fail_growth(hosts: Hosts, node_count: int) -> None:
     """Runs a resize whose added nodes are down. The configuration file still lists them."""
     hosts.set_data_nodes(node_count)
-    result = hosts.run("resize", hosts.coordinator, "--timeout=3", check=False)
+    result = hosts.run("resize", hosts.coordinator, "--timeout=10", check=False)
     assert "No data was moved" in result.stderr

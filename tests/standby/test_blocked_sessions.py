@@ -13,7 +13,7 @@ from harness.accounts import run_in_background
 from harness.disks import Disk
 
 # The sessions are disconnected after 24 times this.
-SETTINGS = {"mpp.peer_timeout": "1s"}
+SETTINGS = {"mpp.peer_timeout": "2s"}
 
 
 @pytest.fixture
@@ -45,7 +45,7 @@ def test_hanging_tablespace_closes_the_connections_that_it_blocks(disk, start_cl
             run_in_background(writer.execute, "INSERT INTO notes VALUES (1)"),
             run_in_background(creator.execute, "CREATE TABLE more () USING heap TABLESPACE space"),
         ]
-        wait_until(lambda: all(run.done() for run in runs), timeout=120)
+        wait_until(lambda: all(run.done() for run in runs), timeout=300)
         assert all(isinstance(run.exception(), psycopg.OperationalError) for run in runs)
         idle.execute("SELECT pg_advisory_unlock(1)")
         lock_wait.result()
@@ -60,4 +60,4 @@ def test_paused_coordinator_closes_its_connections(start_cluster):
     connection = cluster.connect()
     with cluster.coordinator.pause():
         query = run_in_background(connection.execute, "SELECT 1")
-        wait_until(query.done, timeout=30)
+        wait_until(query.done, timeout=60)

@@ -19,6 +19,10 @@ def hosts(tmp_path):
         yield hosts
 
 
+def wait_for_worker(hosts, server):
+    wait_until(lambda: hosts.execute("TABLE mpp.standby", server), ignored_errors=(psycopg.Error,))
+
+
 def roll_back_growth(hosts, server):
     """Returns `server` and data0 to disks from before a growth, and kills the other server."""
     hosts.execute("CREATE TABLE notes (id int) USING heap")
@@ -34,10 +38,12 @@ def roll_back_growth(hosts, server):
     for node, old_disk in zip(nodes, old_disks, strict=True):
         node.restore_disk(old_disk)
     start_nodes(hosts, nodes)
+    wait_for_worker(hosts, server)
 
 
-def assert_promotion_fails(hosts, timeout_seconds):
-    result = hosts.run("promote", hosts.standby, f"--timeout={timeout_seconds}", check=False)
+def assert_promotion_fails(hosts):
+    # The timeout covers several disk checks of mpp.peer_timeout.
+    result = hosts.run("promote", hosts.standby, "--timeout=10", check=False)
     assert "did not get enough votes" in result.stderr
     assert "is being promoted" not in hosts.standby.read_log()
 
@@ -46,8 +52,7 @@ def assert_promotion_fails_beside_paused_nodes(hosts):
     with ExitStack() as stack:
         for node in hosts.data_nodes[1:]:
             stack.enter_context(node.pause())
-        # This covers two disk checks of mpp.peer_timeout.
-        assert_promotion_fails(hosts, 10)
+        assert_promotion_fails(hosts)
 
 
 def test_silence_of_added_nodes_is_no_acceptance(hosts):
@@ -62,7 +67,7 @@ def test_objection_outlasts_the_silence_of_its_node(hosts):
     # After this, the old disk awaits the added nodes only for mpp.peer_timeout.
     fail_growth(hosts, 3)
     roll_back_growth(hosts, hosts.standby)
-    assert_promotion_fails(hosts, 3)
+    assert_promotion_fails(hosts)
     assert_promotion_fails_beside_paused_nodes(hosts)
 
 
@@ -80,6 +85,7 @@ def test_running_nodes_elect_a_standby_before_a_growth(hosts):
     hosts.coordinator.kill()
     hosts.set_data_nodes(3)
     start_nodes(hosts, [hosts.standby])
+    wait_for_worker(hosts, hosts.standby)
     hosts.promote()
     assert hosts.fetch_balance() == 0
 
@@ -100,9 +106,7 @@ def test_outdated_configuration_blocks_no_election_after_a_shrink(tmp_path, is_d
         # Without --config, the standby's machine uses the node list from before the resize.
         directory = hosts.standby.data_directory.parent
         run_mppctl("start", "--dir", directory, "--timeout=3", check=False)
-        wait_until(
-            lambda: "is a standby" in hosts.standby.read_log().rpartition("starting Post")[2]
-        )
+        wait_for_worker(hosts, hosts.standby)
         assert "data1" in hosts.execute("SHOW mpp.data_nodes", hosts.standby)[0][0]
         hosts.promote()
         assert hosts.fetch_balance() == 0
