@@ -2,7 +2,7 @@
 
 **Found by** the independent test of earlier leads. Cases: `json_round_trip_changes_arrays`.
 
-**Symptom.** Bounds, the second dimension of a `jsonb[]`, and its JSON `null` elements were lost.
+**Symptom.** Bounds, the second dimension of a `jsonb[]`, and its JSON `null` elements were lost. An array of an array domain did not load again.
 
 **Cause.** `to_json` has no bounds and one `null`, and a nested array can be a `jsonb` element.
 

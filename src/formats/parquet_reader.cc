@@ -259,13 +259,12 @@ class ArrowParquetFile final : public ParquetFile {
     }
   }
 
-  // Prefers the exact name to one that differs in case.
+  // Prefers the exact name to a similar one.
   [[nodiscard]] const parquet::arrow::SchemaField& find_field(const std::string& name) const {
     const auto& fields = file_->manifest().schema_fields;
-    for (const bool ignores_case : {false, true}) {
+    for (const bool is_exact : {true, false}) {
       const auto has_name = [&](const parquet::arrow::SchemaField& field) {
-        return ignores_case ? is_equal_ignoring_case(field.field->name(), name)
-                            : field.field->name() == name;
+        return is_exact ? field.field->name() == name : is_similar_name(field.field->name(), name);
       };
       const auto match_count = std::ranges::count_if(fields, has_name);
       if (match_count == 1) return *std::ranges::find_if(fields, has_name);

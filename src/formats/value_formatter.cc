@@ -122,17 +122,13 @@ class ValueFormatter {
   }
 
   void check_conversion(Cell cell, Syntax syntax, std::string_view text) const {
-    constexpr size_t kDateDigitCount = sizeof "YYYYMMDD" - 1;
     const TargetType target = get_target(syntax).type;
     const ArrowType::type id = cell.array->type_id();
     if (can_convert(id, target)) return;
     const bool is_number = can_convert(id, TargetType::kDouble);
-    if (is_number && target == TargetType::kDate && text.size() == kDateDigitCount &&
-        std::ranges::all_of(text, absl::ascii_isdigit)) {
-      return;
-    }
+    if (is_number && target == TargetType::kDate && is_date_number(text)) return;
     if (is_number && target != TargetType::kBytea && target != TargetType::kUuid)
-      throw_error(sqlstate::kBadCopyFileFormat, "the number {} has no unit of time", text);
+      throw Error(sqlstate::kBadCopyFileFormat, describe_unitless_number(text));
     throw_error(sqlstate::kBadCopyFileFormat, "the column cannot store a value of type {}",
                 cell.array->type()->ToString());
   }

@@ -133,7 +133,8 @@ def test_export_needs_the_file_privilege(connection, directory):
 def test_arrays_load_back_unchanged(connection, directory, format_name, method):
     values = """'{{1,2},{3,4}}'::jsonb[] a, '{"null",1}'::jsonb[] b, '[0:1]={5,6}'::int[] c,
         '{"[1]",NULL,"\\"null\\""}'::jsonb[] d, ARRAY['\\x01ff'::bytea] e, '1 2'::int2vector f,
-        '{{1},{2}}'::int[] g, '{}'::json[] h"""
+        '{{1},{2}}'::int[] g, '{}'::json[] h, '{"{1,2}","{3}"}'::numbers[] j"""
+    connection.execute("CREATE DOMAIN numbers AS int[]")
     create_table(connection, values, 3, method)
     connection.execute(
         f"CREATE TABLE loaded (LIKE t); COPY t TO '{directory}/f' (FORMAT {format_name})"

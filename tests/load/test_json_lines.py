@@ -122,6 +122,25 @@ def test_key_in_another_case(loader):
     assert loader.execute("TABLE t").fetchall() == [("a", "b")] * 3
 
 
+@pytest.mark.parametrize("key", ["k" * 70, "ü" * 40], ids=["ascii", "multibyte"])
+def test_key_matches_its_truncated_column(loader, key):
+    loader.execute(f"CREATE TABLE t (id int, {key} int)")
+    load_lines(loader, f'{{"id": 1, "{key}": 5}}\n' * 3)
+    assert loader.execute("TABLE t").fetchall() == [(1, 5)] * 3
+    with pytest.raises(psycopg.errors.DataError, match="two keys for column"):
+        load_lines(loader, f'{{"{key}1": 5, "{key}2": 6}}\n' * 3)
+
+
+@pytest.mark.parametrize("type_name", ["date", "timestamptz"])
+def test_epoch_seconds_are_no_date(loader, type_name):
+    loader.execute(f"CREATE TABLE t (day {type_name})")
+    text = '{"day": 20240131}\n' * 3 + '{"day": 1700000101}\n'
+    with pytest.raises(psycopg.errors.DataError, match="1700000101 has no unit of time"):
+        load_lines(loader, text)
+    load_lines(loader, text, ", ON_ERROR ignore")
+    assert loader.execute("SELECT day::date::text FROM t").fetchall() == [("2024-01-31",)] * 3
+
+
 def test_numbers_beyond_float8(loader):
     loader.execute("CREATE TABLE t (amount numeric, details jsonb)")
     load_lines(loader, f'{{"amount": 1e5000, "details": [-{"9" * 400}], "unused": 1e309}}\n' * 3)

@@ -60,9 +60,11 @@ Expr* make_to_json_call(Node* argument) {
 
 // An array that JSON's arrays cannot represent becomes a string with its text. Such a text starts
 // with bounds, or is that of a vector, or has JSON elements and a second dimension or a JSON null.
+// Elements that are arrays, through a domain, would be taken for a second dimension.
 Expr* make_json_conversion(Oid type_oid, Node* argument) {
   if (!type_is_array_domain(type_oid)) return make_to_json_call(argument);
   const Oid element_oid = getBaseType(get_base_element_type(type_oid));
+  if (type_is_array(element_oid)) return make_to_json_call(make_text_cast(argument));
   const char* pattern =
       element_oid == JSONOID || element_oid == JSONBOID ? R"(^[^{]|^\{\{|"\s*null\s*")" : "^[^{]";
   Const* regex =

@@ -6,6 +6,7 @@
 
 #include "execution/load/copy_lines.h"
 #include "formats/column_names.h"
+#include "formats/number_text.h"
 #include "formats/quoting.h"
 
 namespace mpp {
@@ -80,7 +81,7 @@ class FieldCollector {
 
  private:
   enum class Scalar : uint8_t { kNull, kString, kNumber, kOther };
-  enum class Match : uint8_t { kNone, kOtherCase, kExact };
+  enum class Match : uint8_t { kNone, kSimilar, kExact };
 
   bool set_error(std::string message) {
     error_ = std::move(message);
@@ -123,10 +124,10 @@ class FieldCollector {
     size_t index = key_count_++;
     if (index >= columns_.size() || columns_[index].name != name)
       index = std::ranges::find(columns_, name, &TargetColumn::name) - columns_.begin();
-    const Match match = index < columns_.size() ? Match::kExact : Match::kOtherCase;
-    if (match == Match::kOtherCase) {
+    const Match match = index < columns_.size() ? Match::kExact : Match::kSimilar;
+    if (match == Match::kSimilar) {
       const auto has_name = [&](const std::string& other) {
-        return is_equal_ignoring_case(name, other);
+        return is_similar_name(name, other);
       };
       index = std::ranges::find_if(columns_, has_name, &TargetColumn::name) - columns_.begin();
     }
@@ -174,8 +175,11 @@ class FieldCollector {
     const bool is_json = !is_outermost() || (column.type == TargetType::kJson &&
                                              (!column.is_array || array_depth_ > 0));
     if (kind == Scalar::kString && is_json) quote_suffix(texts_, offset, Syntax::kJson);
-    if (kind == Scalar::kNumber && !is_json)
+    if (kind == Scalar::kNumber && !is_json) {
+      if (column.type == TargetType::kDate && !is_date_number(text))
+        return set_error(describe_unitless_number(text));
       replace_decimal_point(texts_, offset, column.decimal_point);
+    }
     return finish_value(kind != Scalar::kNull);
   }
 
