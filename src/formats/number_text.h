@@ -15,7 +15,8 @@ namespace mpp {
 void append_exact_number(std::string digits, int scale, const TargetColumn& target,
                          std::string& output);
 
-// Returns whether `number` has the form YYYYMMDD. PostgreSQL also reads some epoch seconds as a date.
+// Returns whether `number` has the form YYYYMMDD. PostgreSQL also reads some epoch seconds as a
+// date.
 inline bool is_date_number(std::string_view number) {
   return number.size() == sizeof "YYYYMMDD" - 1 && std::ranges::all_of(number, absl::ascii_isdigit);
 }

@@ -11,6 +11,7 @@ LARGE_ROW_COUNT = 600_000
 MEDIUM_ROW_COUNT = 30_000
 LARGE_QUERY = "SELECT count(*) FROM large"
 MEDIUM_QUERY = "SELECT count(*) FROM medium"
+ENDLESS_JOIN = "SELECT count(*) FROM large a, large b WHERE a.md5 || b.md5 = ''"
 
 
 @pytest.fixture(scope="module")
@@ -110,14 +111,13 @@ def test_queue_order_overtaking_and_cancellation(cluster):
 
 def test_load_does_not_wait_behind_queries(cluster):
     cluster.execute("CREATE TABLE loaded (body text)")
-    endless_join = "SELECT count(*) FROM large a, large b WHERE a.md5 || b.md5 = ''"
     # Each query that turns out to be long lets one more start, up to four times the limit.
-    sessions = [start_query(cluster, endless_join, "running") for _ in range(3)]
+    sessions = [start_query(cluster, ENDLESS_JOIN, "running") for _ in range(3)]
     assert cluster.fetch_value(LARGE_QUERY) == LARGE_ROW_COUNT
-    sessions.append(start_query(cluster, endless_join, "running"))
+    sessions.append(start_query(cluster, ENDLESS_JOIN, "running"))
     # This one takes the grant for overtaking.
-    sessions.append(start_query(cluster, endless_join, "running", options="-c mpp.priority=1"))
-    sessions.append(start_query(cluster, endless_join, "queued"))
+    sessions.append(start_query(cluster, ENDLESS_JOIN, "running", options="-c mpp.priority=1"))
+    sessions.append(start_query(cluster, ENDLESS_JOIN, "queued"))
     with cluster.connect().cursor().copy("COPY loaded FROM STDIN") as copy:
         copy.write(("x" * 1000 + "\n") * 3000)
     assert cluster.fetch_value("SELECT count(*) FROM loaded") == 3000
@@ -125,6 +125,27 @@ def test_load_does_not_wait_behind_queries(cluster):
     for connection, future in sessions:
         connection.cancel_safe()
         assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+
+
+def test_series_of_bulk_changes_does_not_overtake_the_queue(cluster):
+    cluster.execute(
+        "CREATE TABLE corrected AS SELECT id, 0 AS count FROM medium; ANALYZE corrected"
+    )
+    sessions = [start_query(cluster, ENDLESS_JOIN, "running") for _ in range(4)]
+    sessions.append(start_query(cluster, ENDLESS_JOIN, "queued"))
+    correction = "UPDATE corrected SET count = count + 1 WHERE id % 2 = 0"
+    writer = cluster.connect()
+    with writer.transaction():
+        writer.execute(correction)
+        writer.execute(correction)
+    writer.execute("UPDATE counters SET count = count")
+    update = run_in_background(writer.execute, correction)
+    wait_for_state(cluster, writer, "queued")
+    for connection, future in sessions:
+        connection.cancel_safe()
+        assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+    assert update.result().rowcount == MEDIUM_ROW_COUNT // 2
+    assert cluster.fetch_value("SELECT max(count) FROM corrected") == 3
 
 
 def test_role_limit_and_hidden_query_text(cluster):

@@ -1,4 +1,5 @@
 #include "coordinator/modify/modify_scan.h"
+#include "coordinator/cluster/shared/admission.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -225,6 +226,7 @@ class Modification {
     if (!has_few_rows_ && table_->input.layout.is_distribution_key_assigned && are_moves_recorded())
       table_->result.rollback_reason = "an enclosing statement that may recheck the moved rows";
     const bool runs_on_nodes = !needs_postgres();
+    if (runs_on_nodes) call_cpp(await_bulk_change_turn);
     for (int attempt_count = 1; runs_on_nodes; ++attempt_count) {
       ExecProcNode(change_scan_);
       if (attempt_count == kMaxAttemptCount ||
@@ -234,6 +236,7 @@ class Modification {
     const AttemptResult& result = table_->result;
     if (result.rollback_reason != nullptr && returned_rows_) returned_rows_->truncate_rows(0);
     root_->ss.ps.state->es_processed += result.row_count;
+    if (runs_on_nodes) note_changed_rows(result.row_count);
     if (result.deferred_row_count > 0) restrict_postgres_source();
     if (needs_postgres()) install_modification_prefetch(&postgres_node_->ps);
   }

@@ -126,9 +126,7 @@ class FieldCollector {
       index = std::ranges::find(columns_, name, &TargetColumn::name) - columns_.begin();
     const Match match = index < columns_.size() ? Match::kExact : Match::kSimilar;
     if (match == Match::kSimilar) {
-      const auto has_name = [&](const std::string& other) {
-        return is_similar_name(name, other);
-      };
+      const auto has_name = [&](const std::string& other) { return is_similar_name(name, other); };
       index = std::ranges::find_if(columns_, has_name, &TargetColumn::name) - columns_.begin();
     }
     column_.reset();

@@ -56,6 +56,10 @@ constexpr double kMaxShortRowCount = 100e6;
 // Bounds the queries that were expected to be short, in multiples of mpp.max_running_queries.
 constexpr size_t kShortGrantFactor = 3;
 constexpr int kLoadPriorityIncrease = 3;
+// Per data node and transaction.
+constexpr uint64_t kMinBulkChangeRowCount = 5'000;
+// The merges, advances and folds for one changed row, in the units of AdmissionRequest::cost.
+constexpr double kCostPerChangedRow = 3'000;
 
 // Each kind of grant has its own capacity, so the holders of one kind cannot block another kind.
 enum class GrantState : uint8_t {
@@ -111,6 +115,9 @@ int role_memory_limit_kb;
 int grant_count = 0;
 // Tells apart the statements of one message. It is only compared, and may have been freed.
 const PortalData* granted_portal;
+// Of the session's last transaction that has changed rows on the data nodes.
+uint64_t changed_row_count = 0;
+TimestampTz change_time = 0;
 
 std::span<int> get_members() { return {members, static_cast<size_t>(queue->member_count)}; }
 
@@ -203,7 +210,7 @@ class GrantChooser {
 
   bool may_run_as_short(const Slot& candidate) {
     return short_holder_count_ < max_count_ && !candidate.request.is_load &&
-           candidate.request.cost <= max_short_cost_ &&
+           !candidate.request.follows_bulk_change && candidate.request.cost <= max_short_cost_ &&
            short_grant_bytes_ + candidate.request.memory_bytes <= max_bytes_ / 4 &&
            usage_by_state_[GrantState::kGrantedAsShort].has_room(
                candidate, kShortGrantFactor * max_count_, max_bytes_);
@@ -365,6 +372,25 @@ AdmissionGrant::AdmissionGrant(AdmissionRequest request)
 
 AdmissionGrant::~AdmissionGrant() {
   if (--grant_count == 0) leave_queue();
+}
+
+void note_changed_rows(uint64_t row_count) {
+  changed_row_count += row_count;
+  change_time = GetCurrentTimestamp();
+}
+
+void await_bulk_change_turn() {
+  const TimestampTz start_time = GetCurrentTransactionStartTimestamp();
+  // A wait would prolong the row locks of that change.
+  if (change_time >= start_time) return;
+  const uint64_t row_count = std::exchange(changed_row_count, 0);
+  if (row_count < kMinBulkChangeRowCount * get_node_count() || !has_queued_queries() ||
+      start_time > change_time + kMaxDelay)
+    return;
+  // The statement's scans may have a grant. A queued session holds no capacity.
+  leave_queue();
+  const AdmissionGrant grant(
+      {.cost = kCostPerChangedRow * static_cast<double>(row_count), .follows_bulk_change = true});
 }
 
 NodeWaitScope::NodeWaitScope() {

@@ -13,6 +13,8 @@ struct AdmissionRequest {
   double cost = 0;
   // Whether the request is for a load with COPY, whose cost cannot be estimated.
   bool is_load = false;
+  // Whether `cost` is that of the session's previous bulk change; see await_bulk_change_turn().
+  bool follows_bulk_change = false;
 };
 
 // The right to run a query. The constructor waits, interruptibly, unless the statement already
@@ -31,6 +33,13 @@ class AdmissionGrant {
  private:
   const int node_priority_;
 };
+
+// A bulk change is quick, but causes merges, advances and folds, and its size cannot be estimated.
+// The next one of its session therefore queues like a query with that cost. Otherwise a series of
+// them would take the data nodes from the queued queries without a limit.
+void note_changed_rows(uint64_t row_count);
+// Waits, interruptibly, only while other queries are queued, and once per transaction.
+void await_bulk_change_turn();
 
 // Marks the session as waiting for the data nodes while this object exists. Its grant counts
 // against the limits during that time.
