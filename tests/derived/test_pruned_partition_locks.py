@@ -1,6 +1,7 @@
 """A query that reads a copy or a view keeps only the locks of the partitions that can affect it."""
 
 import pytest
+from psycopg import errors
 
 from harness import wait_until
 from harness.accounts import run_in_background
@@ -40,7 +41,7 @@ def session(request, connection):
     wait_until(
         lambda: (
             connection.execute("SELECT mpp.advance_view('derived')")
-            and "t1" not in list_locked_partitions(connection, QUERY.format(0))
+            and "other" not in list_locked_partitions(connection, QUERY.format(0))
         )
     )
     return connection
@@ -54,9 +55,26 @@ def list_locked_partitions(session, query):
 
 
 def test_locks_remain_for_bounds_that_may_have_changed(session):
-    assert list_locked_partitions(session, QUERY.format(0)) == {"t0", "t2", "other"}
+    assert list_locked_partitions(session, QUERY.format(0)) == {"t0", "t2"}
     session.execute("CREATE TABLE t5 PARTITION OF t FOR VALUES IN (5)")
     assert list_locked_partitions(session, QUERY.format(0)) == {"t0", "t2", "other", "t5"}
+
+
+@pytest.mark.xfail(strict=True, raises=errors.LockNotAvailable, reason="the query keeps that lock")
+@pytest.mark.parametrize("name", ["t2", "t5"], ids=["partitioned", "new"])
+def test_no_pruned_partition_stays_locked(session, connect, name):
+    session.execute("CREATE TABLE t5 PARTITION OF t FOR VALUES IN (5)")
+    with session.transaction():
+        session.execute(QUERY.format(0))
+        connect().execute(f"BEGIN; LOCK {name} NOWAIT; COMMIT")
+
+
+def test_default_partition_stays_locked_after_its_rows_have_moved(session):
+    """The stored rows of month 3 are canceled by the deletions in the pruned partition."""
+    session.execute("""DELETE FROM t WHERE month = 3;
+        CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3); INSERT INTO t VALUES (3, 3, 3)""")
+    assert "other" in list_locked_partitions(session, QUERY.format(3))
+    assert session.execute(QUERY.format(3)).fetchall() == [(3, 1, 3)]
 
 
 def test_truncation_before_a_node_starts_the_query(cluster, session, connect):

@@ -51,15 +51,17 @@ bool has_replaced_column(const SourceMember& recorded, const SourceMember& curre
              .in1 != recorded.column_numbers.end();
 }
 
-// C-style code. Returns the partitions of the table that were attached before `base`.
-List* list_older_partitions(Relation catalog, Oid table_oid, const DistributedSnapshot& base) {
+// C-style code. Returns the partitions of the table whose bounds have held since `base`.
+List* list_bounded_partitions(Relation catalog, Oid table_oid, const DistributedSnapshot& base) {
   ScanKeyData key;
   ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
               ObjectIdGetDatum(table_oid));
   SysScanDesc scan = systable_beginscan(catalog, InheritsParentIndexId, true, nullptr, 1, &key);
   const FullTransactionId next_id = ReadNextFullTransactionId();
   List* partition_oids = NIL;
+  int row_count = 0;
   while (HeapTuple row = systable_getnext(scan)) {
+    ++row_count;
     // The id may be that of a subtransaction, which `base` does not list.
     const TransactionId creator_id = HeapTupleHeaderGetXmin(row->t_data);
     if (FullTransactionIdFromAllowableAt(next_id, creator_id).value < base.get_xmin())
@@ -67,7 +69,9 @@ List* list_older_partitions(Relation catalog, Oid table_oid, const DistributedSn
           lappend_oid(partition_oids, static_cast<Form_pg_inherits>(GETSTRUCT(row))->inhrelid);
   }
   systable_endscan(scan);
-  return partition_oids;
+  if (list_length(partition_oids) == row_count) return partition_oids;
+  // A default partition's bounds shrink with each new sibling.
+  return list_delete_oid(partition_oids, get_default_partition_oid(table_oid));
 }
 
 }  // namespace
@@ -79,8 +83,7 @@ std::vector<Oid> list_unprunable_partitions(Oid table_oid, const DistributedSnap
   if (!call_postgres([&] { return is_partitioned(table_oid); })) return {};
   const OpenRelation catalog(InheritsRelationId);
   const List* unprunable_oids = call_postgres([&] {
-    // Those whose bounds, and whose ancestors' bounds, have held since `base`. A default
-    // partition's bounds shrink with each new sibling.
+    // Those whose bounds, and whose ancestors' bounds, have held since `base`.
     List* bounded_oids = lappend_oid(NIL, table_oid);
     List* leaf_oids = NIL;
     for (int index = 0; index < list_length(bounded_oids); ++index) {
@@ -89,9 +92,7 @@ std::vector<Oid> list_unprunable_partitions(Oid table_oid, const DistributedSnap
         leaf_oids = lappend_oid(leaf_oids, oid);
         continue;
       }
-      bounded_oids =
-          list_concat(bounded_oids, list_delete_oid(list_older_partitions(catalog.get(), oid, base),
-                                                    get_default_partition_oid(oid)));
+      bounded_oids = list_concat(bounded_oids, list_bounded_partitions(catalog.get(), oid, base));
     }
     return list_difference_oid(list_inheritors(table_oid), leaf_oids);
   });
