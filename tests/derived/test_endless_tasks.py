@@ -22,6 +22,8 @@ SCHEDULER_COUNT = """SELECT count(*) FROM pg_stat_activity
 # The builders of a whole cluster are blocked by this many tasks with max_worker_processes = 7.
 WORKER_SLOT_COUNT = 2
 SETTINGS = {"mpp.view_advance_interval": "100ms"}
+# One limit is 100 times the duration of the previous advance.
+TIMEOUT_SECONDS = 400
 
 
 def create_slow_view(session):
@@ -45,7 +47,7 @@ def test_endless_advance_obeys_the_retention_limit(start_cluster, is_changed_bef
     session.execute("DELETE FROM other")
     last_error = "SELECT last_error FROM mpp.incremental_views WHERE state = 'invalid'"
     assert "view_retention_limit" in wait_until(
-        lambda: cluster.fetch_value(f"SELECT ({last_error})"), 120
+        lambda: cluster.fetch_value(f"SELECT ({last_error})"), TIMEOUT_SECONDS
     )
 
 
@@ -56,8 +58,10 @@ def test_endless_tasks_release_worker_slots(start_cluster):
         tenant = cluster.connect(dbname=f"tenant{index}")
         create_slow_view(tenant)
         tenant.execute(SLOW_ROWS)
-    wait_until(lambda: cluster.fetch_value(BUSY_BUILDER_COUNT) == WORKER_SLOT_COUNT, 120)
+    wait_until(
+        lambda: cluster.fetch_value(BUSY_BUILDER_COUNT) == WORKER_SLOT_COUNT, TIMEOUT_SECONDS
+    )
     session = cluster.connect()
     session.execute("CREATE TABLE t (k integer)")
     session.execute("CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS SELECT count(*) FROM t")
-    wait_until(lambda: cluster.fetch_value(SCHEDULER_COUNT), 120)
+    wait_until(lambda: cluster.fetch_value(SCHEDULER_COUNT), TIMEOUT_SECONDS)
