@@ -48,6 +48,10 @@ node behind the test's relay was judged to have a slow network before any fault,
 probes of 256 kB then stayed too slow for 60 s. The relay is a Python thread that also slept for 0 s after each chunk. The schema is now
 loaded before the relay is inserted, and a relay without a delay does not sleep. The faults, limits and assertions are unchanged.
 
+A later reading of `FailureDetector` found no state that outlives the cause. One probe of 256 kB within 100 ms ends the verdict, and five
+late ones in a row give quarantines of 2 + 4 + 8 + 16 + 32 s, which explains the 60 s. Only the relayed node's bytes passed through Python, so
+its link was slower than the others. `test_node_on_a_slow_link` and `failure_detector_test.cc` cover the verdict.
+
 ## Exceptions under the address sanitizer
 
 `ControlMessageTest.RandomInputGivesAnErrorOrAStableEncoding` took 141 s alone, and exceeded its 900 s beside heavy load. All six

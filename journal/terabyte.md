@@ -57,6 +57,9 @@ What the run showed besides:
 - **`VACUUM` returns before the followers have adopted the merges.** For six more minutes a backlog remained, and on one sampled node the
   adoption and transfer threads took 43% of the processor beside saturating reports, where an eighth is intended. Their top function is the search for row ids,
   `IntegerStream::find_lower_bound`. The first two runs with views fell into that time. Not fixed.
+  A later reading found no error in `ParallelRunner`: the eighth is a minimum for its helpers, which is none on two cores, and it does not limit the calling
+  thread. `mpp-adopt` has the priority of the two executors, and so gets a third; a helper that started on an idle core stays for one shard's poll. A lower
+  priority would lengthen the backlog by the same factor, and was not tried.
 - **Slow machines were evicted during the load.** 47 replicas moved between the load and the views' build, away from nodes that the coordinator
   judged slow. Whether the hosts or the load itself had slowed them was not determined.
 - **Admission by cost needs minutes to settle with 1,000 sessions.** A warmup of 30 s was too short.

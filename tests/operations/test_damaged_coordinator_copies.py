@@ -1,8 +1,14 @@
 """A backup or a new standby does not copy a damaged state file of a running coordinator."""
 
+import hashlib
+import re
+
+from test_backup_completeness import edit_manifest
+
 from harness import run_mppctl
 from harness.accounts import create_accounts, make_balance_query
 from harness.backups import restore_backup
+from harness.commands import get_mppctl_error
 from harness.manual_hosts import ManualHosts
 
 PAGE_BYTES = 8192
@@ -34,6 +40,42 @@ def test_backup_refuses_a_damaged_block(start_cluster, tmp_path):
     run_mppctl("verify-backup", "--from", tmp_path / "backup")
     with restore_backup(tmp_path / "backup", tmp_path / "restored") as restored:
         assert restored.fetch_value(make_balance_query()) == 0
+
+
+def replace_backup_file(backup, path, content):
+    """Also updates the manifest, as if the file had been damaged before it was copied."""
+    path.write_bytes(content)
+    with edit_manifest(backup) as manifest:
+        summary = {"byte_count": len(content), "sha256": hashlib.sha256(content).hexdigest()}
+        manifest["files"][str(path.relative_to(backup))] = summary
+
+
+def test_backup_with_a_damaged_coordinator_file_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    create_accounts(cluster)
+    cluster.execute("SELECT mpp.create_snapshot('first')")
+    cluster.execute("CHECKPOINT")
+    older_content = (cluster.coordinator.data_directory / "global/9882").read_bytes()
+    cluster.execute("SELECT mpp.create_snapshot('second')")
+    backup = tmp_path / "backup"
+    run_mppctl("backup", "--dir", cluster.directory, "--to", backup)
+    label = (backup / "coordinator/backup_label").read_text()
+    (wal_name,) = re.findall(r"START WAL LOCATION: .* \(file (\w+)", label)
+    for name, damage, message in [
+        ("global/9876", lambda data: data[:PAGE_BYTES], 'file "global/9876"'),
+        ("global/9880", lambda data: bytes(PAGE_BYTES) + data[PAGE_BYTES:], 'file "global/9880"'),
+        ("global/9880", lambda data: data[:PAGE_BYTES], 'file "global/9880"'),
+        ("global/9882", lambda _: older_content, 'file "global/9882"'),
+        ("global/9882", lambda _: b"", 'file "global/9882"'),
+        ("backup_label", lambda _: b"", "no start position"),
+        (f"pg_wal/{wal_name}", lambda data: bytes(len(data)), "its WAL ends before"),
+    ]:
+        path = backup / "coordinator" / name
+        content = path.read_bytes()
+        replace_backup_file(backup, path, damage(content))
+        assert message in get_mppctl_error("verify-backup", "--from", backup)
+        replace_backup_file(backup, path, content)
+    run_mppctl("verify-backup", "--from", backup)
 
 
 def test_attachment_keeps_the_last_intact_copy(tmp_path):

@@ -479,13 +479,15 @@ void ShardController::start_copies(const Shard& shard) {
       continue;
     }
     const bool needs_leader = unreachable_followers_.contains({target, shard.id});
-    // A damaged source suffices if the target has an intact copy of the damaged file.
+    // A damaged source suffices if the target has an intact copy of the damaged file. Release 0.3.0
+    // cannot send the second of two files with one content key.
     const ReplicaLocation source =
         std::ranges::min(shard.replicas, {}, [&](ReplicaLocation replica) {
-          return std::tuple(needs_leader && replica != shard.replicas[0],
-                            !monitor_.get_node(replica.node_index).is_answering(),
-                            !is_healthy(shard.id, replica),
-                            jobs_.count_transfers(replica.node_index));
+          return std::tuple(
+              needs_leader && replica != shard.replicas[0],
+              !monitor_.get_node(replica.node_index).is_answering(), !is_healthy(shard.id, replica),
+              -int64_t{monitor_.get_node(replica.node_index).connection.max_cluster_version},
+              jobs_.count_transfers(replica.node_index));
         });
     const NodeMonitor::Node& source_node = monitor_.get_node(source.node_index);
     if (!source_node.is_answering() ||

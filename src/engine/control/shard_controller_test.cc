@@ -177,6 +177,7 @@ class ModelCluster final : public ControlEnvironment {
   std::set<ControlTime> blocked_write_times;
   // The copies to a node that had no files of the shard.
   int full_copy_count = 0;
+  std::map<NodeIndex, int> copy_counts_by_source;
   std::optional<ShardController> controller;
 
  private:
@@ -208,6 +209,7 @@ class ModelCluster final : public ControlEnvironment {
       if (source == nullptr || source->status.is_damaged)
         return ErrorInfo{.message = "the source is unusable"};
       if (!copy->is_last_round) return ReplicaBuildReply{.byte_count = generator() % 2'000'000};
+      ++copy_counts_by_source[copy->source.node_index];
       full_copy_count += node.replicas.contains(copy->replica.shard_id) ? 0 : 1;
       install_replica(node_index, copy->replica, source->last_commit);
       return ReplicaBuildReply{};
@@ -684,6 +686,18 @@ TEST(ShardControllerTest, SplitIsPublishedOnlyIfAllReplicasHaveTheSameParts) {
   EXPECT_EQ(cluster.layout.map.find_shard(0), nullptr);
   EXPECT_NE(cluster.layout.map.find_shard(1), nullptr);
   EXPECT_NE(cluster.controller->make_summary().last_error.find("storage ids 7"), std::string::npos);
+}
+
+TEST(ShardControllerTest, CopyPrefersTheSourceWithTheLaterRelease) {
+  ModelCluster cluster(2, 2);
+  cluster.nodes[1].connection.max_cluster_version = 7;
+  cluster.nodes.emplace_back();
+  cluster.options.nodes.emplace_back();
+  cluster.controller->try_set_options(cluster.options);
+  cluster.run_for(100s);
+  EXPECT_EQ(cluster.controller->make_summary().unbalanced_shard_count, 0);
+  // The other node may report a new part first.
+  EXPECT_LT(4 * cluster.copy_counts_by_source[0], cluster.copy_counts_by_source[1]);
 }
 
 // Returns the highest number of concurrent jobs while a second node is added to one.
