@@ -141,14 +141,21 @@ void Compactor::clean_up() {
     const MutexLock cleanup_lock(cleanup_mutex_);
     NodeStore::Lock lock = store_.acquire_lock();
     Clock::time_point lock_time = Clock::now();
-    store_.clean_up([&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    const auto allow_other_work = [&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
       if (Clock::now() < lock_time + kMaxCleanupLockDuration) return;
       lock.unlock();
       // The mutex is not fair, so a waiter would not get it without the pause.
       std::this_thread::sleep_for(kCleanupPause);
       lock.lock();
       lock_time = Clock::now();
-    });
+    };
+    store_.clean_up(allow_other_work,
+                    [&](absl::FunctionRef<void()> task) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+                      lock.unlock();
+                      task();
+                      lock.lock();
+                      lock_time = Clock::now();
+                    });
   }
   hit_fault_point("cleanup_after_removal");
 }

@@ -230,8 +230,9 @@ class RowLocker {
     // If cleanup may have removed the evidence of a move, the row is reported as moved. Reporting a
     // moved row as deleted would lose an update, whereas a wrong kMoved only makes the client
     // retry.
-    return is_moved || table_->may_have_removed_move(version.deleter) ? RowStatus::kMoved
-                                                                      : RowStatus::kDeleted;
+    return is_moved || table_->may_have_removed_move(version.deleter, version.identity.origin)
+               ? RowStatus::kMoved
+               : RowStatus::kDeleted;
   }
 
   void lock_live_version(const StoredVersion& version, RowResult& result) {

@@ -266,11 +266,14 @@ void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
   write_node_record();
 }
 
-void NodeStore::clean_up(absl::FunctionRef<void()> allow_other_work) {
+void NodeStore::clean_up(absl::FunctionRef<void()> allow_other_work, TaskRunner run_unlocked) {
   // The coverage only shrinks, so this copy protects all that the later ones do.
   const LiveSnapshots coverage = coverage_;
   const Gxid first_reclassified_gxid = std::exchange(first_reclassified_gxid_, UINT64_MAX);
   VisibilityClassifier classifier(coverage);
+  Gxid oldest_xmin = coverage.floor.get_xmin();
+  for (const DistributedSnapshot& snapshot : coverage.snapshots)
+    oldest_xmin = std::min(oldest_xmin, snapshot.get_xmin());
   for (const TableId table_id : list_table_ids()) {
     Table* table = find_table(table_id);
     if (table == nullptr) continue;
@@ -278,8 +281,15 @@ void NodeStore::clean_up(absl::FunctionRef<void()> allow_other_work) {
       erase_table(table_id);
       continue;
     }
+    table->expire_removed_moves(oldest_xmin);
     for (const SegmentId segment_id : table->list_cleanup_candidates(first_reclassified_gxid)) {
-      table->clean_up_segment(segment_id, classifier);
+      MovedVersions moves = table->find_removable_moves(segment_id, classifier);
+      if (moves.stored) {
+        run_unlocked([&] { moves.read_origins(); });
+        table = find_table(table_id);
+        if (table == nullptr) break;
+      }
+      table->clean_up_segment(segment_id, classifier, moves);
       allow_other_work();
       table = find_table(table_id);
       if (table == nullptr) break;

@@ -126,9 +126,12 @@ class ABSL_LOCKABLE NodeStore {
   // Background work.
 
   // Cleans up the tables of all complete replicas, and removes the expired ones. Calls
-  // `allow_other_work` after each segment, which may release the lock for a while. Two calls must
-  // not overlap.
-  void clean_up(absl::FunctionRef<void()> allow_other_work = [] {}) MPP_REQUIRES(this);
+  // `allow_other_work` after each segment, which may release the lock for a while, and passes its
+  // segment reads to `run_unlocked`, which may release it too. Two calls must not overlap.
+  using TaskRunner = absl::FunctionRef<void(absl::FunctionRef<void()>)>;
+  void clean_up(
+      absl::FunctionRef<void()> allow_other_work = [] {},
+      TaskRunner run_unlocked = [](absl::FunctionRef<void()> task) { task(); }) MPP_REQUIRES(this);
   // `handler` is called under the lock when Table::note_key_searches() returns true.
   void set_key_directory_handler(std::function<void(TableId, std::vector<ColumnSchema>)> handler)
       MPP_REQUIRES(this) {

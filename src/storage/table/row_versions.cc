@@ -240,7 +240,7 @@ void RowVersions::roll_back(Gxid gxid, const AbortedSubtransactions& aborted) {
   }
 }
 
-bool RowVersions::clean_up(VisibilityClassifier& classifier) {
+PositionSet RowVersions::clean_up(VisibilityClassifier& classifier) {
   const auto creators = merge_stamps(insertions_, classifier);
   insertions_.erase(kFrozenGxid);
   PositionSet dead;
@@ -255,9 +255,9 @@ bool RowVersions::clean_up(VisibilityClassifier& classifier) {
     deleted -= unseen;
     if (deleted.isEmpty()) deletions_.erase(deleter);
   }
-  if (dead.isEmpty()) return false;
+  if (dead.isEmpty()) return {};
   deletions_[kFrozenGxid] |= dead;
-  return dead.intersect(moved_);
+  return dead & moved_;
 }
 
 void RowVersions::absorb(const RowVersions& source, PositionMap map) {

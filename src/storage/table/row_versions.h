@@ -95,9 +95,9 @@ class RowVersions {
   void abort(Gxid gxid) { deletion_intents_.erase(gxid); }
   void roll_back(Gxid gxid, const AbortedSubtransactions& aborted);
   // Replaces the stamps of each visibility class by one, and marks the versions that no covered
-  // snapshot sees as dead. Returns true if it marked a moved row as dead although a covered
+  // snapshot sees as dead. Returns the moved rows that it marked as dead although a covered
   // snapshot precedes the move; see Table::may_have_removed_move().
-  bool clean_up(VisibilityClassifier& classifier);
+  PositionSet clean_up(VisibilityClassifier& classifier);
   // Adds the state of `source` for the rows in `map`. All sources must have the same owner.
   void absorb(const RowVersions& source, PositionMap map);
 

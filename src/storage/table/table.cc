@@ -50,6 +50,7 @@ void Table::restore_table(RecordId record_id, const TableRecord& record) {
   record_id_ = record_id;
   record_.next_row_id = std::max(record_.next_row_id, record.next_row_id);
   record_.removed_move_horizon = record.removed_move_horizon;
+  removed_moves_.forget_origins(record.removed_move_horizon);
   record_.design = record.design;
   record_.dropper_gxid = record.dropper_gxid;
 }
@@ -217,14 +218,33 @@ void Table::abort(Gxid gxid) {
   locks_.release_locks(gxid);
 }
 
-void Table::clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier) {
+MovedVersions Table::find_removable_moves(SegmentId segment_id,
+                                          VisibilityClassifier& classifier) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end()) return {};
+  const RowVersions& versions = entry->second.versions;
+  if (versions.get_owner() != kInvalidGxid || versions.get_insertions().empty() ||
+      versions.get_moved_positions().isSubset(versions.get_dead_positions()))
+    return {};
+  PositionSet positions = versions.copy_committed().clean_up(classifier);
+  if (positions.isEmpty()) return {};
+  return {entry->second.stored, std::move(positions)};
+}
+
+void Table::clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier,
+                             const MovedVersions& moves) {
   const auto entry = segments_.find(segment_id);
   if (entry == segments_.end() || entry->second.versions.get_owner() != kInvalidGxid) return;
   TableSegment& segment = entry->second;
-  const bool has_removed_move = segment.versions.clean_up(classifier);
-  if (has_removed_move)
+  const PositionSet moved_positions = segment.versions.clean_up(classifier);
+  const bool has_removed_move = !moved_positions.isEmpty();
+  if (has_removed_move) {
     record_.removed_move_horizon =
         std::max(record_.removed_move_horizon, classifier.get_floor().xmax);
+    if (moves.stored != segment.stored || !(moves.positions == moved_positions) ||
+        !removed_moves_.try_add_origins(moves.origins))
+      removed_moves_.forget_origins(record_.removed_move_horizon);
+  }
   catalog_.finish_cleanup(segment_id, segment.versions, classifier.get_floor());
   const bool is_dead = segment.versions.get_dead_count() == segment.stored->metadata.row_count;
   if (is_dead) remove_segment(segment_id);

@@ -12,6 +12,7 @@
 
 #include "storage/table/content_history.h"
 #include "storage/table/record_log.h"
+#include "storage/table/removed_moves.h"
 #include "storage/table/segment_catalog.h"
 #include "storage/table/table_image.h"
 #include "storage/table_snapshot.h"
@@ -93,9 +94,18 @@ class Table {
   std::vector<SegmentId> list_cleanup_candidates(Gxid first_reclassified_gxid) {
     return catalog_.list_cleanup_candidates(first_reclassified_gxid);
   }
+  // Returns the moved versions that clean_up_segment() would remove, without their origins.
+  [[nodiscard]] MovedVersions find_removable_moves(SegmentId segment_id,
+                                                   VisibilityClassifier& classifier) const;
   // Finds the versions that no covered snapshot sees, and removes the segment if it has no others.
   // Does nothing if the segment is gone.
-  void clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier);
+  void clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier,
+                        const MovedVersions& moves);
+  // Frees the origins of the removed moves if all of those precede `oldest_xmin`.
+  void expire_removed_moves(Gxid oldest_xmin) {
+    if (record_.removed_move_horizon <= oldest_xmin)
+      removed_moves_.forget_origins(record_.removed_move_horizon);
+  }
   // Replaces the inputs of all outputs, with the marks that they have now. Returns false, with
   // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);
@@ -137,8 +147,8 @@ class Table {
                          std::shared_ptr<const KeyDirectory> directory);
   // Returns whether a row that `deleter` replaced may have had a later version that was moved to
   // another shard and then removed by cleanup.
-  [[nodiscard]] bool may_have_removed_move(Gxid deleter) const {
-    return deleter < record_.removed_move_horizon;
+  [[nodiscard]] bool may_have_removed_move(Gxid deleter, RowId origin) const {
+    return removed_moves_.may_contain(deleter, origin);
   }
   // Returns whether the table holds nothing, and never held a committed row.
   [[nodiscard]] bool is_unused() const {
@@ -168,6 +178,7 @@ class Table {
   // The segments that each undecided transaction changed. Some may have been removed since.
   std::map<Gxid, absl::btree_set<SegmentId>> writers_;
   RowLocks locks_;
+  RemovedMoves removed_moves_;
   StorageId clone_source_id_ = 0;
 
   struct DirectoryDemand {
