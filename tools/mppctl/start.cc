@@ -17,6 +17,7 @@
 #include "mppctl/node_readiness.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
+#include "mppctl/shards.h"
 #include "mppctl/standby.h"
 #include "mppctl/standby_wal.h"
 #include "mppctl/tablespace_copy.h"
@@ -186,16 +187,35 @@ void validate_settings(const Server& server, Settings settings, const LaunchCont
   }
 }
 
-// A resize stores the shorter node list only at its end. Until then, the nodes that it removes have
-// replicas, so those beside the coordinator are still started.
+// Returns whether a coordinator answers, and lists no more data nodes than `config`.
+bool is_shrink_complete(ClusterConfig config, const fs::path& directory) {
+  if (config.password.empty()) config.password = read_first_line(directory / "password");
+  try {
+    // Until the coordinator has loaded its layout, mpp.nodes shows the configured nodes.
+    return CoordinatorClient(config).try_execute(
+               fmt::format("SELECT (SELECT count(*) FROM mpp.nodes) <= {} FROM mpp.balance",
+                           config.get_data_node_count())) == Rows{{"t"}};
+  } catch (const PasswordError&) {
+    return false;
+  }
+}
+
+// The nodes that a shrink removes have replicas until its end, so this machine's are still started.
+// The resize stores the shorter list on the coordinator's machine. Any other machine must ask.
 void keep_removed_nodes(const ClusterConfig& stored, const fs::path& directory,
                         ClusterConfig& config) {
   const size_t node_count = config.get_data_node_count();
   if (stored.get_data_node_count() <= node_count) return;
   const std::span<const NodeConfig> nodes = stored.get_data_nodes().subspan(node_count);
-  if (std::ranges::count(nodes, config.local_host, &NodeConfig::host) == 0 ||
-      std::ranges::none_of(select_servers(stored, directory, {}), is_acting_coordinator)) {
-    return;
+  if (std::ranges::count(nodes, config.local_host, &NodeConfig::host) == 0) return;
+  std::vector<Server> servers = select_servers(stored, directory, {});
+  if (std::ranges::none_of(servers, is_acting_coordinator)) {
+    std::erase_if(servers, [&](const Server& server) {
+      return server.get_node().data_index < node_count || !server.has_data_directory();
+    });
+    const bool is_running = std::ranges::any_of(
+        servers, [](const Server& server) { return server.get_status().pid.has_value(); });
+    if (servers.empty() || (!is_running && is_shrink_complete(config, directory))) return;
   }
   config.nodes.insert(config.nodes.begin() + 1 + node_count, nodes.begin(), nodes.end());
   validate_config(config);
