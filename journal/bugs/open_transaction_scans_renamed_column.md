@@ -18,5 +18,5 @@ of two exchanged names a field had.
 
 **Test.** `tests/queries/test_change_scan_types.py`: `open_transaction_reads_no_renamed_column`, `field_that_precedes_every_refresh_of_the_caches`.
 
-**Cost.** If a statement reads a view or has `mpp` in its search path, and is the transaction's first to learn of a rename, it gets 40001
+**Cost.** If a statement reads a change scan through a view or has `mpp` in its search path, and is the transaction's first to learn of a rename, it gets 40001
 also when it selects the column by its new name.

@@ -2,12 +2,13 @@
 
 **Found by** the independent test of the fixes for foreign tables and snapshots.
 
-**Symptom.** At READ COMMITTED, the query fails if it waits for a rewrite of a table, or for the `REFRESH` of a materialized view that it
-reads beside another table or a user-defined function. PostgreSQL returns the rows, or none after `ALTER TABLE` or `TRUNCATE`.
+**Symptom.** At READ COMMITTED, the query fails if it waits for a rewrite or `REFRESH`. So does `EXECUTE` if an argument has run a query.
+PostgreSQL returns the rows, or none after `ALTER TABLE` or `TRUNCATE`.
 
 **Cause.** The query has its caller's snapshot, which does not see the new storage.
 
-**Fix.** Only for [a query of refreshed materialized views alone](waiting_utility_query_fails.md). Two designs for the rest were rejected after
+**Fix.** None. Giving the latest snapshot to a query that reads only rewritten materialized views passed the test, and was reverted: a tester
+saw a later `REFRESH ... CONCURRENTLY` within one statement (`tests/ddl/test_stable_function_reads_later_refresh.py`). Two more designs were rejected after
 reading the code, and not built:
 
 - Advancing the caller's snapshot in place is right only if nothing has been read with it or with a copy of it, which no hook shows. A
@@ -15,4 +16,4 @@ reading the code, and not built:
 - A newer snapshot for one scan (`VersionRange::to_snapshot`) suits only materialized views. The binder, its statistics, key reads and the access
   method's scans would each have to keep that snapshot registered.
 
-**Test.** `tests/ddl/test_waiting_utility_queries.py`: `stable_join`, an expected failure.
+**Test.** `tests/ddl/test_waiting_utility_queries.py`: `stable_function` and `stable_join`, expected failures.

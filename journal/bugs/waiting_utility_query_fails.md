@@ -8,8 +8,9 @@ did `COPY` and `REFRESH` of a table with children. PostgreSQL returns the rows.
 **Cause.** They take their snapshot before they lock a relation, and it does not see the new storage.
 
 **Fix.** These utility statements run with a copy of their snapshot. If the plan, which holds all locks, reads a newer storage, the planner
-hook replaces that copy and plans again. A query in a `STABLE` function gets the latest snapshot if it reads only refreshed materialized
-views, whose rows PostgreSQL shows to every snapshot. [Its other cases are open](stable_function_waits_for_rewrite.md).
+hook replaces that copy and plans again, unless a query has already run with it. The first version lacked that condition, and a tester got a
+total from two snapshots through an argument of `EXECUTE` (`tests/ddl/test_execute_argument_reads_two_snapshots.py`).
+[A query in a `STABLE` function still fails](stable_function_waits_for_rewrite.md).
 
 **Cost.** One copy of the query tree in each of these statements, and a second planning after such a wait.
 

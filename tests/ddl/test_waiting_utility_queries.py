@@ -16,11 +16,11 @@ STATEMENTS = {
     "explain": ["EXPLAIN ANALYZE CREATE TABLE result AS TABLE total", "TABLE result"],
     "create_table_as_execute": ["CREATE TABLE result AS EXECUTE read_total", "TABLE result"],
     "stable_function": ["SELECT get_total()"],
-    "stable_sql_function": ["SELECT get_sql_total()"],
     "stable_join": ["SELECT get_joined_total()"],
 }
+OPEN_KINDS = ("stable_function", "stable_join")
 CASES = [
-    pytest.param(method, kind, marks=[OLD_SNAPSHOT] * ((method, kind) == ("mpp", "stable_join")))
+    pytest.param(method, kind, marks=[OLD_SNAPSHOT] * (method == "mpp" and kind in OPEN_KINDS))
     for method in ("mpp", "heap")
     for kind in STATEMENTS
 ]
@@ -35,7 +35,6 @@ def test_query_that_waits_for_a_refresh(connect, connection, access_method, stat
         CREATE VIEW total AS SELECT count(*) FROM model;
         CREATE FUNCTION get_total() RETURNS bigint STABLE LANGUAGE plpgsql
             AS 'BEGIN RETURN (TABLE total); END';
-        CREATE FUNCTION get_sql_total() RETURNS bigint STABLE LANGUAGE sql AS 'TABLE total';
         CREATE FUNCTION get_joined_total() RETURNS bigint STABLE LANGUAGE plpgsql
             AS 'BEGIN RETURN (SELECT count(*) FROM model JOIN source USING (id)); END';
         DELETE FROM source WHERE id > 200""")

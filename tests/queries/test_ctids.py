@@ -213,6 +213,11 @@ def test_uses_that_do_not_depend_on_the_size_have_the_results_of_postgres(oracle
         "SELECT id FROM events GROUP BY id HAVING string_agg(id::text, '' ORDER BY ctid) < '2'",
         "SELECT count(*) FROM events GROUP BY ROLLUP (ctid) HAVING grouping(ctid) = 1",
         "SELECT count(*) FROM events WHERE nullif(ctid, '(0,0)') IS NOT NULL",
+        "SELECT count(*) FROM events WHERE (id, ctid) < (5, '(0,0)')",
+        """SELECT i FROM (SELECT array_agg(ctid) AS list FROM events) rows,
+            generate_subscripts(list, 1) i WHERE i < 3""",
+        """SELECT n FROM (SELECT array_agg(ctid::text) AS list FROM events) rows,
+            unnest(list) WITH ORDINALITY AS element (address, n) WHERE n < 3""",
         "SELECT id FROM events GROUP BY id HAVING cardinality(array_agg(ctid)) = 3",
         """SELECT count(*) FROM events WHERE ctid IN
             (SELECT unnest((array_agg(ctid))[2:]) FROM events GROUP BY id)""",

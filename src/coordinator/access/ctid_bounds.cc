@@ -98,7 +98,7 @@ class BoundCheck {
  private:
   // Clients write an open end as the highest signed or unsigned block number.
   [[nodiscard]] bool is_last_block(double end_block) const {
-    return !tables_.empty() && end_block < INT32_MAX &&
+    return !tables_.empty() && end_block > 0 && end_block < INT32_MAX &&
            end_block >= static_cast<double>(tables_.front().block_count);
   }
 

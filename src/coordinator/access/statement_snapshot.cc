@@ -10,7 +10,6 @@
 extern "C" {
 #include "access/xact.h"
 #include "utils/snapmgr.h"
-#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -67,22 +66,6 @@ bool reads_newer_storage(const PlannedStmt& plan, Snapshot snapshot) {
   return false;
 }
 
-bool reads_only_refreshed_views(const PlannedStmt& plan, Snapshot snapshot) {
-  bool has_view = false;
-  foreach_node(RangeTblEntry, entry, plan.rtable) {
-    if (entry->rtekind != RTE_RELATION) continue;
-    if (entry->relkind != RELKIND_MATVIEW ||
-        !call_cpp([&] { return has_newer_storage(entry->relid, snapshot); }))
-      return false;
-    has_view = true;
-  }
-  // A plan has such an item for each user-defined function, which might read a table.
-  foreach_node(PlanInvalItem, item, plan.invalItems) {
-    if (item->cacheId == PROCOID) return false;
-  }
-  return has_view;
-}
-
 void push_renewable_snapshot(Snapshot source) {
   PushCopiedSnapshot(source);
   renewable = {GetActiveSnapshot(), GetCurrentTransactionNestLevel()};
@@ -124,14 +107,8 @@ PlannedStmt* plan_with_current_storages(Query* query,
   return plan(query);
 }
 
-void show_refreshed_rows(QueryDesc* query) {
-  if (query->snapshot == InvalidSnapshot || IsolationUsesXactSnapshot() || is_reading_past() ||
-      IsInParallelMode() || !reads_only_refreshed_views(*query->plannedstmt, query->snapshot)) {
-    return;
-  }
-  Snapshot latest = RegisterSnapshot(GetLatestSnapshot());
-  latest->curcid = query->snapshot->curcid;
-  UnregisterSnapshot(std::exchange(query->snapshot, latest));
+void note_snapshot_use(const QueryDesc& query) {
+  if (query.snapshot == renewable.snapshot) renewable = {};
 }
 
 }  // namespace mpp

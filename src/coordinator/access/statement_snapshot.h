@@ -22,10 +22,8 @@ void run_with_renewable_snapshot(UtilityCall call, UtilityStage next_stage);
 // snapshot, renews that and plans a copy of `query`, since rows may have moved to a new partition.
 PlannedStmt* plan_with_current_storages(Query* query, absl::FunctionRef<PlannedStmt*(Query*)> plan);
 
-// A query in a stable function has its caller's snapshot, which cannot be renewed. PostgreSQL shows
-// the rows of a refreshed materialized view to every snapshot. At READ COMMITTED, this therefore
-// gives the latest snapshot to a query that reads only such views. Called before its executor
-// starts.
-void show_refreshed_rows(QueryDesc* query);
+// Called before an executor starts. A snapshot with which a query has run, as for an argument of
+// EXECUTE, is no longer renewable.
+void note_snapshot_use(const QueryDesc& query);
 
 }  // namespace mpp

@@ -1,5 +1,7 @@
 #include "coordinator/access/index/index_checks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <chrono>
 #include <map>
 
@@ -24,6 +26,7 @@ extern "C" {
 #include "tcop/tcopprot.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
+#include "utils/resowner.h"
 #include "utils/syscache.h"
 }
 
@@ -384,6 +387,11 @@ std::shared_ptr<CheckedTable> lock_table(Relation table) {
   const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table);
   const StorageId storage_id = descriptor->schema.storage_id;
   if (!checked_tables.contains(storage_id)) {
+    // The keys are valid only under the lock, which a cursor that fails would release.
+    const absl::Cleanup restore_owner =
+        [owner = std::exchange(CurrentResourceOwner, CurTransactionResourceOwner)] {
+          CurrentResourceOwner = owner;
+        };
     call_postgres(
         [&] { LockDatabaseObject(RelationRelationId, RelationGetRelid(table), 0, ExclusiveLock); });
     checked_tables[storage_id] = std::make_shared<CheckedTable>(descriptor);

@@ -265,7 +265,7 @@ Oid get_row_type(const FieldSelect& field) { return exprType(as_node(field.arg))
 
 struct ParsedStatement {
   bool has_call = false;
-  bool has_view = false;
+  List* view_oids = NIL;
   List* fields = NIL;
 };
 
@@ -275,7 +275,8 @@ bool track_calls(Node* node, void* context) {
   auto& statement = *as<ParsedStatement>(context);
   if (IsA(node, Query)) {
     foreach_node(RangeTblEntry, entry, as<Query>(node)->rtable) {
-      statement.has_view |= entry->relkind == RELKIND_VIEW;
+      if (entry->relkind == RELKIND_VIEW)
+        statement.view_oids = list_append_unique_oid(statement.view_oids, entry->relid);
     }
     return query_tree_walker_impl(as<Query>(node), track_calls, context, QTW_IGNORE_JOINALIASES);
   }
@@ -288,6 +289,18 @@ bool track_calls(Node* node, void* context) {
     statement.fields = lappend(statement.fields, node);
   }
   return expression_tree_walker_impl(node, track_calls, context);
+}
+
+// Returns whether one of the views, or a view that it reads, calls mpp.get_changes.
+bool has_call_in_view(List* view_oids) {
+  ParsedStatement definitions{.view_oids = view_oids};
+  for (int index = 0; index < list_length(definitions.view_oids); ++index) {
+    Relation view = table_open(list_nth_oid(definitions.view_oids, index), AccessShareLock);
+    Query* definition = view->rd_rules != nullptr ? copy_node(get_view_query(view)) : nullptr;
+    table_close(view, NoLock);
+    track_calls(as_node(definition), &definitions);
+  }
+  return definitions.has_call;
 }
 
 struct LockedRowTypes {
@@ -378,9 +391,11 @@ void track_row_types(Query* statement) {
   if (statement->utilityStmt != nullptr) statement = UtilityContainsQuery(statement->utilityStmt);
   ParsedStatement parsed;
   track_calls(as_node(statement), &parsed);
-  if (parsed.fields == NIL || (!parsed.has_call && !parsed.has_view)) return;
+  if (parsed.fields == NIL) return;
+  const bool has_view_call = has_call_in_view(parsed.view_oids);
+  if (!parsed.has_call && !has_view_call) return;
   const bool are_calls_qualified =
-      !parsed.has_view && !list_member_oid(fetch_search_path(false), find_extension_schema());
+      !has_view_call && !list_member_oid(fetch_search_path(false), find_extension_schema());
   foreach_node(FieldSelect, field, parsed.fields) {
     const Oid table_oid = get_typ_typrelid(get_row_type(*field));
     if (call_cpp([&] { return may_be_distributed(table_oid, true); }) &&

@@ -151,8 +151,8 @@ Form get_call_form(Node* call, Oid function_oid, Form input) {
   if (function_oid == F_COUNT_ANY || symbol.starts_with("hash") || symbol.starts_with("md5") ||
       is_any_of(function_oid,
                 {F_INT4MOD, F_INT8MOD, F_NUMERIC_MOD, F_MOD_INT4_INT4, F_MOD_INT8_INT8,
-                 F_MOD_NUMERIC_NUMERIC, F_CARDINALITY, F_ARRAY_LENGTH, F_ARRAY_UPPER,
-                 F_ARRAY_POSITION_ANYCOMPATIBLEARRAY_ANYCOMPATIBLE}))
+                 F_MOD_NUMERIC_NUMERIC, F_CARDINALITY, F_GENERATE_SUBSCRIPTS_ANYARRAY_INT4,
+                 F_ARRAY_LENGTH, F_ARRAY_UPPER, F_ARRAY_POSITION_ANYCOMPATIBLEARRAY_ANYCOMPATIBLE}))
     return Form::kNone;
   if (function_oid >= FirstNormalObjectId) return Form::kUnknown;
   if (input == Form::kCtid && can_hold_ctid(call)) return input;
@@ -196,7 +196,8 @@ Form get_result_form(Node* node, Form input) {
       [[fallthrough]];
     case T_FieldSelect:
     case T_Var:
-      return input == Form::kCtid && !can_hold_ctid(node) ? Form::kNone : input;
+      if (input == Form::kText && has_category(node, TYPCATEGORY_STRING)) return input;
+      return input <= Form::kText && !can_hold_ctid(node) ? Form::kNone : input;
     case T_ArrayExpr:
     case T_CaseWhen:
     case T_CoalesceExpr:
@@ -386,7 +387,9 @@ class ConditionGuard {
                            bool is_filter) {
     Lineage value = trace(lfirst(left), scope);
     Lineage other = trace(lfirst(right), scope);
-    const bool is_value_first = value.form != Form::kNone;
+    const bool is_value_first =
+        value.form != Form::kNone &&
+        (value.form != Form::kUnknown || other.form == Form::kNone || other.form == Form::kUnknown);
     if (!is_value_first) std::swap(value, other);
     if (value.form == Form::kNone) return {};
     const std::string_view name = get_builtin_name(operator_oid);
@@ -394,8 +397,7 @@ class ConditionGuard {
     const bool is_ordering = is_any_of(name, {"<", "<=", ">", ">="});
     const bool is_containment = is_any_of(name, {"@>", "<@", "&&"});
     // Both sides come from rows, or an equality looks up whole ctids that are not an enumeration.
-    if (other.form != Form::kNone && (is_ordering || (is_equality && other.form == value.form)))
-      return {};
+    if (other.form == value.form && (is_ordering || is_equality)) return {};
     if ((is_equality || is_containment) && std::max(value.form, other.form) <= Form::kText &&
         (other.form != Form::kNone || !other.has_series))
       return {};
@@ -484,7 +486,8 @@ bool may_read_ctid(Oid function_oid) {
     may_read = std::ranges::count(std::span(&function->proargtypes.values[0], function->pronargs),
                                   TIDOID) > 0 ||
                call_cpp([&] {
-                 static const absl::NoDestructor<RE2> word(R"((?i)\bc?tid\b)", RE2::Latin1);
+                 static const absl::NoDestructor<RE2> word(
+                     R"((?i)\bctid\b|::tid\b|::text::point\b)", RE2::Latin1);
                  return is_null ? RE2::PartialMatch(definition, *word) : reads_ctid(tree);
                });
   }
