@@ -1,28 +1,51 @@
-# A backlog sustained an overload (open)
+# A backlog sustained an overload
 
 - **Found by:** The run with faults at 1 TB; the independent test of overload reproduced it on three cores
   (`backlog_sustains_overload`).
 - **Symptom:** After one large correction, the reports' rate stayed below their arrivals, at half of the capacity, and the bases
-  kept aging.
-- **Cause:** The scheduler ran the first large advance itself, and updated no pending count meanwhile, so the optimizer read large
+  kept aging. A small correction each second could do the same alone.
+- **First cause:** The scheduler ran the first large advance itself, and updated no pending count meanwhile, so the optimizer read large
   backlogs as if they were empty. Admission assumed a small difference for every copy. The builder ran at priority 1, which is 10
   s in an admission queue of minutes, and folded between the advances.
-- **Fix:** The scheduler only estimates and requests. A builder publishes the statistics at its base, so an advance needs no
+- **First fix:** The scheduler only estimates and requests. A builder publishes the statistics at its base, so an advance needs no
   recount; after a restart, a count at the highest priority comes first. A copy's change scans carry the pending rows into
   admission. The priority of an advance rises with its backlog, and folds wait up to 30 s for such advances.
-  Folds take turns, and under load use a fifth of the time.
-- **Test:** `test_plans_follow_the_backlog_during_an_advance` in `tests/derived/test_maintenance_delays.py` covers the estimates. No test
-  covers the priorities, the pauses of folds or the recovery, which depend on timings.
-- **Cost:** Reports get less of the nodes while a large advance runs.
-- **Open:** The bases were a few seconds old again within 50 s in every run, but the queue of reports did not always shrink. The machine had a
-  load average of 50 to 190 on 32 cores, which changed during each run, so the runs neither prove the recovery nor rank the
-  variants. They must be repeated on an idle machine, and so must the run at 1 TB. A further run of the first variant was overloaded before the correction.
+  Folds take turns, and under load use a fifth of the time. The bases then stayed young, but five of six runs still ended overloaded.
+- **Second cause:** The capacity of freshly vacuumed tables cannot last beside 0.5% of changed rows a second. Their advances, folds and
+  merges took over half of the three cores, and a report cost 11 ms instead of 5. A correction's estimate was a few thousand rows,
+  so it passed admission as a trivial query. The writer therefore got all that it asked for, and the reports got the rest.
+- **Second fix:** A session that has changed at least 5,000 rows per data node is charged for them: its next bulk change queues like a
+  query of that cost. It waits only while other queries are queued, and never after its transaction's first such change.
+- **Test:** `test_plans_follow_the_backlog_during_an_advance` in `tests/derived/test_maintenance_delays.py` covers the estimates, and
+  `test_series_of_bulk_changes_does_not_overtake_the_queue` the charge. No test covers the priorities, the pauses of folds or the recovery,
+  which depend on timings.
+- **Cost:** Reports get less of the nodes while a large advance runs. In an overload, a series of corrections falls behind its
+  schedule; see the table. A writer that reconnects for each correction, or uses many sessions, is charged less or not at all.
 
-| Priority of an advance; folds | Waiting reports at the end, and at the peak | The same, with the cluster at `nice -10` |
+## Results
+
+The case and its control ran side by side, on separate cores of a machine that ran nothing else, three times for each commit.
+Semicolons separate the runs.
+
+| Commit | Run | Waiting reports after 120 s | Their peak | Median latency (s) | Corrections, of those scheduled |
+|---|---|---|---|---|---|
+| First fix, `e6fe7c92` | Large correction | 7,539; 6,623; 6,208 | The same | 59; 53; 45 | Not counted |
+| | Control | 3,851; 2,433; 51 | 3,851; 2,433; 334 | 26; 21; 0.6 | Not counted |
+| Both, `5ea7a44e` | Large correction | 70; 66; 54 | 512; 710; 1,232 | 0.7; 1.0; 0.6 | About 76%; 68%; 72% |
+| | Control | 120; 70; 170 | 120; 217; 170 | 0.5; 0.7; 0.7 | About 95%; 85%; 92% |
+
+The run at 1 TB was not repeated. Its bulk corrections were about a minute apart, so only the first fix applies to it.
+
+## Attempts that failed
+
+Each ran once or twice, beside other clusters. All ended with over 4,000 waiting reports.
+
+| Variant | Reports a second, from 80 s after the correction | Offered |
 |---|---|---|
-| 3, and 1 for each 20,000 rows per node; postponed by a backlog | 3,889; 3,889 | 89; 157 |
-| 2, and 1 for each 100,000; the same | 751; 751 | 51; 169 |
-| The same; also postponed and paused while queries are queued | 1,269; 1,269, after a first recovery | 173; 1,269 |
-| The same; also one at a time without load (chosen) | About 4,500; 4,800 | 6,189; 6,391 |
+| Fold the most fragmented view first, without pauses, from 25%, 50% or 200% of new rows | 41 to 112 | 94 to 118 |
+| The same, and merges without pauses | 33 to 46 | 122 to 132 |
+| Merges without pauses, and advances at priority 4 | 58 to 134 | 117 to 143 |
+| No maintenance and no use of views, for 30 s | 89 to 93 | 95 |
+| Charge a change for its estimated rows | No effect: the estimate of a filter on an expression is the square root of the table's rows | |
 
-The last row ran at the highest load. In both of its runs, the rate returned to about that of the arrivals.
+Eager folds made it worse, since their deleted rows and new segments must be merged too.

@@ -1,6 +1,6 @@
 # The bounds of a short last block overflowed
 
-- **Found by:** The independent check of the promises under faults (`last_block_bounds_overflow`).
+- **Found by:** The independent check of the promises under faults (`last_block_bounds_overflow`), and a review (`block_bounds_overflow_duplicates_key`).
 - **Symptom:** After 129 timestamps of 2026, one of 1900 matched `>= '2026-01-01'`. `DELETE` removed it, and a primary key
   accepted it twice.
 - **Cause:** `IntegerStream::get_block_bounds` evaluates a block's line at the index 63. The encoder keeps the product of slope and
