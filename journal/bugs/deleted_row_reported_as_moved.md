@@ -11,5 +11,5 @@
   than 1 MB of origins, which is about 500,000 rows that were updated and then moved.
 - **Rejected:** Keeping the moved versions would retain them without limit beside a named snapshot. Storing the origins would rewrite a growing
   record in each round.
-- **Test:** `tests/writes/test_removed_moves.py`, of which one is seeded.
+- **Test:** `tests/writes/test_removed_moves.py`, of which one is seeded. The one with a restart is an expected failure.
 - **Cost:** Cleanup reads two columns of the moved rows that it removes beside an older snapshot.

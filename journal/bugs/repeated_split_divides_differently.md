@@ -16,4 +16,5 @@
 - **Read, not reproduced:** A disk on which `VACUUM` has removed the dropped column cannot repeat a split by hash. That needs a `VACUUM` that
   reached no other replica, and the replacement of that replica before the split.
 - **Tests:** `tests/replication/test_repeated_split_loses_rows.py`; `SplitHistoryTest.RepeatsTheRecordedSplitsAndNoAbandonedOne` is seeded.
+  `test_split_by_an_earlier_release_is_repeated` is an expected failure.
 - **Cost:** The layout grows by about 25 bytes for each split, and by 8 for each round-robin table that a split has met.

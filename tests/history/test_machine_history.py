@@ -159,3 +159,17 @@ def test_planned_stop_beside_a_cut_link_fails_no_write(machines, selection):
         wait_until(lambda: machines.execute(leaders) == [(2,)])
         machines.run_mppctl("stop", machines.data_nodes[2], *selection, check=False)
         wait_for_insertion(5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.OperationalError, reason="no server forwards rows between nodes"
+)
+@pytest.mark.parametrize("mirror_count", [1])
+def test_write_without_connected_nodes_that_have_every_shard(machines):
+    machines.execute("CREATE TABLE parcels (id int) WITH (mpp.distributed_by = 'id')")
+    machines.execute("INSERT INTO parcels SELECT generate_series(1, 2000)")
+    links = itertools.permutations(map(get_host, machines.data_nodes), 2)
+    with machines.network.drop_packets(list(links)):
+        machines.execute(
+            "SET statement_timeout = '20s'; INSERT INTO parcels SELECT id + 1 FROM parcels"
+        )

@@ -138,6 +138,18 @@ def test_table_with_an_unknown_division_is_named_before_any_change(start_cluster
     assert cluster.fetch_value("SELECT sum(amount) FROM facts") == FACT_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 6 records no split")
+def test_split_by_an_earlier_release_is_repeated(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    disks = copy_disks(cluster)
+    insert_later_rows(cluster)
+    resize_and_upgrade(cluster)
+    return_with_unsplit_disk(cluster, disks)
+    repeat_acceptance(cluster, "--force")
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
 def test_dropped_column_needs_no_force_without_a_split(cluster):
     cluster.execute("ALTER TABLE notes DROP COLUMN key")
     node = cluster.data_nodes[0]

@@ -72,3 +72,24 @@ def test_only_the_moved_rows_fail_after_cleanup(start_cluster, seed):
         except psycopg.errors.SerializationFailure:
             failed_numbers.add(number)
     assert failed_numbers == moved_numbers
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.SerializationFailure,
+    reason="only the horizon of the removed moves is durable",
+)
+def test_lock_skips_a_deleted_row_after_a_restart(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
+    reader = cluster.connect(autocommit=False)
+    reader.execute("DECLARE locked_items CURSOR FOR SELECT id FROM items FOR UPDATE")
+    cluster.execute("DELETE FROM items")
+    cluster.execute("INSERT INTO items SELECT generate_series(1001, 1200)")
+    cluster.execute("UPDATE items SET id = id + 1000")
+    wait_for_cleanup(cluster)
+    # A vote makes the cleanup durable.
+    cluster.execute("INSERT INTO items VALUES (0)")
+    cluster.stop(cluster.data_nodes[0])
+    cluster.start(cluster.data_nodes[0])
+    assert reader.execute("FETCH ALL FROM locked_items").fetchall() == []
