@@ -3,6 +3,8 @@
 import shutil
 import subprocess
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -28,13 +30,17 @@ def disk():
         disk.close()
 
 
-def test_hanging_tablespace_closes_the_connections_that_it_blocks(disk, start_cluster):
-    cluster = start_cluster(1, SETTINGS)
+def create_notes(cluster, disk):
     location = disk.directory / "space"
     location.mkdir()
     shutil.chown(location, cluster.coordinator.data_directory.stat().st_uid)
     cluster.execute(f"CREATE TABLESPACE space LOCATION '{location}'")
     cluster.execute("CREATE TABLE notes (id int) USING heap TABLESPACE space")
+
+
+def test_hanging_tablespace_closes_the_connections_that_it_blocks(disk, start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    create_notes(cluster, disk)
     idle, lock_waiter, writer, creator = (cluster.connect() for _ in range(4))
     idle.execute("SELECT pg_advisory_lock(1)")
     lock_wait = run_in_background(lock_waiter.execute, "SELECT pg_advisory_lock(1)")
@@ -52,6 +58,28 @@ def test_hanging_tablespace_closes_the_connections_that_it_blocks(disk, start_cl
     wait_until(lambda: "waited for a disk" in cluster.coordinator.read_log())
     cluster.execute("LOCK notes; CREATE TABLE more () USING heap")
     assert cluster.execute("TABLE notes") == []
+
+
+def test_hanging_tablespace_disconnects_no_session_that_makes_progress(disk, start_cluster):
+    # With this delay, the sessions nearly always wait for the lock of another one's WAL flush.
+    cluster = start_cluster(1, SETTINGS | {"commit_delay": 100_000, "commit_siblings": 0})
+    create_notes(cluster, disk)
+    statement = "SELECT pg_logical_emit_message(false, 'a', 'b', true) FROM generate_series(1, 10)"
+    writer, *connections = (cluster.connect() for _ in range(61))
+    stop_event = threading.Event()
+
+    def flush_messages(connection):
+        while not stop_event.is_set():
+            connection.execute(statement)
+
+    with ThreadPoolExecutor(len(connections)) as executor, disk.block_writes():
+        try:
+            runs = [executor.submit(flush_messages, connection) for connection in connections]
+            write = run_in_background(writer.execute, "INSERT INTO notes VALUES (1)")
+            wait_until(write.done, timeout=300)
+        finally:
+            stop_event.set()
+    assert [run.exception() for run in runs if run.exception()] == []
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no process of the server runs")

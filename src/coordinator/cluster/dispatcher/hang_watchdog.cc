@@ -94,10 +94,12 @@ void HangWatchdog::take_samples() {
     if (pid == 0 || wait_event == WAIT_EVENT_CLIENT_READ) continue;
     Sample& sample = samples_[pid] = {wait_event, read_processor_time(pid)};
     const auto previous = previous_samples.find(pid);
-    if (previous == previous_samples.end() || previous->second.wait_event != wait_event) continue;
+    // A process that has run may be in another wait with the same event.
+    if (previous == previous_samples.end() ||
+        previous->second.processor_time != sample.processor_time)
+      continue;
     sample.waiting_count = previous->second.waiting_count + 1;
-    if (previous->second.processor_time == sample.processor_time && read_process_state(pid) == 'D')
-      sample.blocked_count = previous->second.blocked_count + 1;
+    if (read_process_state(pid) == 'D') sample.blocked_count = previous->second.blocked_count + 1;
   }
 }
 

@@ -24,9 +24,9 @@ class HangWatchdog {
   struct Sample {
     uint32_t wait_event = 0;
     std::chrono::nanoseconds processor_time{};
-    // The consecutive earlier samples with this wait event.
+    // The consecutive earlier samples since which the process has not run.
     int waiting_count = 0;
-    // Those since which the process has not left one uninterruptible system call.
+    // Those of them that found it in an uninterruptible system call.
     int blocked_count = 0;
   };
 
