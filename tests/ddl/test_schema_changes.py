@@ -278,6 +278,9 @@ def test_new_primary_key_reports_a_duplicate_before_a_null(oracle):
     "change",
     [
         "ADD PRIMARY KEY (id, part)",
+        "ALTER id TYPE bigint, ADD CHECK (id < 5), ADD UNIQUE (id, part)",
+        "ALTER id TYPE numeric, ADD CHECK (id < 5), ADD UNIQUE (id, part)",
+        "ALTER note TYPE varchar, ADD CHECK (id < 5), ADD UNIQUE (id, part)",
         "ADD CHECK (id < 5), ADD UNIQUE (part, id) INCLUDE (note)",
         "ALTER id SET NOT NULL, ADD UNIQUE NULLS NOT DISTINCT (id, part)",
     ],

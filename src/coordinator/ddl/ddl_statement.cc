@@ -220,12 +220,24 @@ void DdlStatement::inspect_new_index(Oid index_oid) {
   });
 }
 
+// PostgreSQL rewrites such a table, and builds its indexes only after the validation.
+bool DdlStatement::has_widened_column(Oid table_oid) const {
+  const auto change = table_changes_.find(table_oid);
+  if (change == table_changes_.end()) return false;
+  const std::vector<ColumnSchema> columns = describe_columns(OpenRelation(table_oid)->rd_att);
+  return std::ranges::any_of(change->second.old_columns, [&](const ColumnSchema& old_column) {
+    const auto column =
+        std::ranges::find(columns, old_column.column_number, &ColumnSchema::column_number);
+    return column != columns.end() && column->type.id != old_column.type.id;
+  });
+}
+
 std::vector<Oid> DdlStatement::take_unchecked_keys() {
   std::vector<Oid> key_oids;
   while (taken_index_count_ < new_index_oids_.size()) {
     const Oid index_oid = new_index_oids_[taken_index_count_++];
     const Oid table_oid = call_postgres([&] { return IndexGetRelation(index_oid, true); });
-    if (!may_be_distributed(table_oid, false)) continue;
+    if (!may_be_distributed(table_oid, false) || has_widened_column(table_oid)) continue;
     const OpenRelation index(index_oid, AccessShareLock);
     // The index of a table that PostgreSQL has yet to rewrite has no page.
     if (check_index_definition(OpenRelation(table_oid, AccessShareLock).get(), index.get()) &&

@@ -62,6 +62,7 @@ class DdlStatement {
 
   void note_created_table(Relation table);
   void note_old_keys(Relation table);
+  [[nodiscard]] bool has_widened_column(Oid table_oid) const;
   void inspect_new_index(Oid index_oid);
   static void inspect_altered_index(Oid index_oid);
   static void apply_change(Relation table, const TableChange& change);
