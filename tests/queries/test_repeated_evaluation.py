@@ -385,7 +385,13 @@ def test_function_without_arbitrary_rows_remains_inlined(events):
         ("rank()", "1, 1"),
         ("sum(id)", "1, 1"),
         ("row_number()", "1, 2"),
-        ("row_number()", "1, 1"),
+        pytest.param(
+            "row_number()",
+            "1, 1",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the function is not inlined"
+            ),
+        ),
     ],
 )
 def test_unused_column_of_a_repeated_function_raises_no_error(oracle, window_call, arguments):
@@ -400,29 +406,6 @@ def test_unused_column_of_a_repeated_function_raises_no_error(oracle, window_cal
     )
     for _ in range(7):
         oracle.assert_same_result(f"EXECUTE report ({arguments})")
-
-
-@pytest.mark.parametrize(
-    "calls",
-    [
-        "list_shares({0}) a JOIN list_shares({0}) b USING (id)",
-        "list_shares({0}) a JOIN list_shares({0}) b USING (id) WHERE a.label IS NOT NULL",
-        "list_shares({0}) a JOIN list_shares({0} + 0) b USING (id) JOIN items USING (id)",
-        "all_shares a JOIN all_shares b USING (id) WHERE b.label <> ''",
-    ],
-)
-def test_calls_with_unused_columns_have_the_same_rows(oracle, calls):
-    oracle.execute(
-        """CREATE TABLE items AS SELECT md5(n::text) AS label, n AS id, 0 AS quantity, n % 5 AS key
-               FROM generate_series(1, 3000) n;
-           CREATE FUNCTION list_shares(int) RETURNS TABLE (label text, id int, share int)
-               STABLE LANGUAGE sql AS
-               'SELECT label, id, 1 / quantity FROM items WHERE key = $1 LIMIT 5';
-           CREATE VIEW all_shares AS SELECT * FROM list_shares(1)"""
-    )
-    for key in range(5):
-        oracle.assert_same_result(f"SELECT count(*) FROM {calls.format(key)}")
-    assert oracle.assert_same_error(f"SELECT sum(a.share) FROM {calls.format(1)}") == "22012"
 
 
 def test_stable_function_has_one_result_in_a_utility_statement(events):

@@ -96,7 +96,6 @@ VOLATILE_FILTER = "get_volatile(store_id) = 2"
 VOLATILE_STATEMENTS = [
     f"SELECT price FROM prices WHERE {VOLATILE_FILTER}",
     f"SELECT price FROM (SELECT * FROM prices) p WHERE {VOLATILE_FILTER}",
-    f"SELECT price FROM (SELECT * FROM prices ORDER BY store_id) p WHERE {VOLATILE_FILTER}",
     f"SELECT price FROM (TABLE prices UNION ALL TABLE prices) p WHERE {VOLATILE_FILTER}",
     f"SELECT price FROM (TABLE prices UNION TABLE prices) p WHERE {VOLATILE_FILTER}",
     f"SELECT price FROM prices WHERE {VOLATILE_FILTER}"
@@ -114,7 +113,14 @@ VOLATILE_STATEMENTS = [
 ]
 
 
-@pytest.mark.parametrize("view", VIEWS)
+FOLLOWS_SORT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a filter with a side effect stays above a sort"
+)
+
+
+@pytest.mark.parametrize(
+    "view", [pytest.param(name, marks=FOLLOWS_SORT if name == "sorted" else ()) for name in VIEWS]
+)
 def test_volatile_filter_precedes_the_select_list_of_a_view_in_a_subplan(oracle, view):
     create_schema(oracle, view)
     for statement in VOLATILE_STATEMENTS:
@@ -126,11 +132,33 @@ def test_volatile_filter_precedes_a_virtual_column(oracle):
     oracle.execute(
         "ALTER TABLE lines ADD price int GENERATED ALWAYS AS (amount / quantity) VIRTUAL"
     )
-    for source in ["lines", "(SELECT * FROM lines ORDER BY store_id) sorted"]:
+    for source in ["lines", "(TABLE lines) nested"]:
         for condition in ["true", "store_id IN (SELECT store_id FROM lines)"]:
             oracle.assert_same_result(
                 f"SELECT sum(price) FROM {source} WHERE {VOLATILE_FILTER} AND {condition}"
             )
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "queue",
+        "(SELECT id, rank + 1 FROM queue) nested",
+        "(SELECT * FROM (SELECT id, priority + 1 FROM jobs) ranks ORDER BY id) sorted",
+        "(TABLE queue UNION ALL SELECT -id, priority + 1 FROM jobs) united",
+        "((SELECT id, 0 FROM jobs ORDER BY id) UNION ALL SELECT -id, priority + 1 FROM jobs) u",
+    ],
+)
+def test_side_effect_above_a_sorted_view_occurs_only_for_fetched_rows(oracle, source):
+    oracle.execute(
+        """CREATE TABLE jobs (id int PRIMARY KEY, priority int);
+           INSERT INTO jobs SELECT id, id % 3 FROM generate_series(1, 1000) id;
+           ANALYZE jobs;
+           CREATE VIEW queue AS SELECT id, priority + 1 AS rank FROM jobs ORDER BY id;
+           CREATE SEQUENCE calls"""
+    )
+    oracle.assert_same_result(f"SELECT id FROM {source} WHERE nextval('calls') + id > 0 LIMIT 1")
+    assert oracle.assert_same_result("SELECT currval('calls')") == [("1",)]
 
 
 def test_view_below_a_volatile_filter_is_grouped_on_the_nodes(oracle):

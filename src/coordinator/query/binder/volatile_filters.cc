@@ -35,6 +35,9 @@ bool may_move_below_item(const Query& query, Node* item, FilterProperties filter
 
 bool may_move_into_subquery(Query* query, FilterProperties filter) {
   if (!accepts_volatile_filter(*query)) return false;
+  // PostgreSQL may read an index instead of sorting, and then filters only the rows that are
+  // fetched. Below the sort of a distributed table, the side effect would occur for all rows.
+  filter.has_side_effect &= query->sortClause == NIL;
   if (filter.has_side_effect && has_computed_column(*query)) return true;
   // The filter becomes a HAVING clause.
   if (query->hasAggs || query->groupClause != NIL || query->groupingSets != NIL) return false;

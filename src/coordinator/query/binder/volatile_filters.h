@@ -14,7 +14,8 @@ bool accepts_volatile_filter(const Query& subquery);
 
 // Returns whether a WHERE or ON clause in `join_tree`, a part of `query`, has a volatile conjunct
 // that PostgreSQL may evaluate below a join or a set operation, also one of a subquery. If
-// the conjunct has a side effect, the same holds for a computed or virtual column.
+// the conjunct has a side effect, the same holds for a computed or virtual column that is not below
+// a sort.
 bool has_volatile_input_filter(Query* query, Node* join_tree);
 
 // Returns whether PostgreSQL may evaluate a volatile filter of the query that reads `subquery`

@@ -186,9 +186,9 @@ void mark_filtered_subqueries(Query* query, SplitResult& result) {
   const auto mark_subquery = [&](Query* subquery) {
     if (subquery == nullptr) return;
     // One placeholder among the branches of a set operation would keep the filters from all.
-    if (query->setOperations != nullptr ? accepts_volatile_filter(*subquery) : call_cpp([&] {
-          return may_absorb_volatile_filter(subquery);
-        })) {
+    if (query->setOperations != nullptr && subquery->sortClause == NIL
+            ? accepts_volatile_filter(*subquery)
+            : call_cpp([&] { return may_absorb_volatile_filter(subquery); })) {
       result.filtered_subqueries = lappend(result.filtered_subqueries, subquery);
     }
   };
@@ -349,7 +349,8 @@ bool reads_only_subquery(const Query& query) {
 }
 
 // So that the subquery at range table entry `index` evaluates no more than it would in a PostgreSQL
-// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`.
+// plan, its select list stays above the placeholder if PostgreSQL would merge it into `parent`, or
+// would apply a filter to its sorted groups that the engine cannot evaluate.
 void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
   auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
   Query* query = entry->subquery;
@@ -360,9 +361,13 @@ void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
     return;
   }
   if (!is_aggregated(*query) && !query->hasWindowFuncs && query->setOperations == nullptr &&
-      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr &&
-      contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
-    try_split(query, SplitPoint::kJoin, result);
+      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr) {
+    if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
+      try_split(query, SplitPoint::kJoin, result);
+    }
+  } else if (is_aggregated(*query) && !query->hasWindowFuncs && query->distinctClause == NIL &&
+             query->limitCount == nullptr && has_side_effect_in_filter(*parent)) {
+    try_split(query, SplitPoint::kAggregation, result);
   }
 }
 

@@ -22,7 +22,6 @@ extern "C" {
 #include "optimizer/clauses.h"
 #include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
-#include "parser/parsetree.h"
 #include "utils/syscache.h"
 }
 
@@ -100,45 +99,17 @@ bool has_parameter(List* arguments) {
   });
 }
 
-bool has_computed_column(Query* body) {
-  const auto is_computation = [](Node* node, Index) {
-    return is_scalar_operation(node) && !IsA(node, Const) && !IsA(node, List) &&
-           !IsA(node, RelabelType);
-  };
-  return has_descendant(body, [&](Node* node, Index) {
-    return is_user_set_function(node) ||
-           (IsA(node, TargetEntry) && has_descendant(node, is_computation));
-  });
-}
-
-// Returns false if `entry` is not in the range table of `statement` itself.
-bool reads_all_columns(Query* statement, const RangeTblEntry* entry) {
-  absl::flat_hash_set<AttrNumber> numbers;
-  visit_descendants(statement, [&](Node* node, Index depth) {
-    const auto* column = as<Var>(node);
-    if (IsA(node, Var) && column->varlevelsup + 1 == depth &&
-        rt_fetch(column->varno, statement->rtable) == entry) {
-      numbers.insert(column->varattno);
-    }
-  });
-  return numbers.contains(InvalidAttrNumber) ||
-         std::ssize(numbers) == list_length(entry->eref->colnames);
-}
-
 struct RepeatedFunctions {
   List* oids = NIL;
   // A plan for the values of the parameters may find that the calls differ.
   bool depends_on_parameters = false;
-  // A repeated function is inlined: because it locks rows, which a stable function may not do
-  // otherwise, or because a call would compute a column that the statement does not use.
+  // A repeated function locks rows, which a stable function may do only if it is inlined.
   bool needs_sorted_scans = false;
 };
 
 // Searches a statement and the bodies that it would inline. Methods throw PostgresError.
 class CallSearch {
  public:
-  explicit CallSearch(Query* statement) : statement_(statement) {}
-
   // Returns whether one of the bodies in `query` reads a distributed table.
   bool add_calls(Query* query) {
     bool has_distributed_body = false;
@@ -158,9 +129,6 @@ class CallSearch {
       if (!folded_arguments.contains(call)) folded_arguments[call] = fold_arguments(*call);
       return folded_arguments[call];
     };
-    bool has_unused_column = false;
-    // Inlined and executed calls have different orders.
-    bool can_inline_all = view_reader_oids_ == NIL;
     for (const FuncExpr* call : arbitrary_calls_) {
       for (const FuncExpr* other : calls_) {
         if (other == call || other->funcid != call->funcid) continue;
@@ -174,12 +142,9 @@ class CallSearch {
         result.oids =
             call_postgres([&] { return list_append_unique_oid(result.oids, call->funcid); });
         result.depends_on_parameters |= has_parameter(arguments) || has_parameter(others);
-        has_unused_column |= calls_with_unused_columns_.contains(call);
-        can_inline_all &= std::ranges::count(arbitrary_calls_, other) > 0;
       }
     }
-    return has_unused_column && can_inline_all ? RepeatedFunctions{.needs_sorted_scans = true}
-                                               : result;
+    return result;
   }
 
  private:
@@ -204,19 +169,13 @@ class CallSearch {
     }
     if (is_distributed && call_postgres([&] { return has_arbitrary_result(body); })) {
       arbitrary_calls_.push_back(call);
-      if (has_computed_column(body) && !reads_all_columns(statement_, entry)) {
-        calls_with_unused_columns_.insert(call);
-      }
     }
     return is_distributed;
   }
 
-  Query* statement_;
   std::vector<const FuncExpr*> calls_;
   // Those whose inlined body has arbitrary rows of a distributed table.
   std::vector<const FuncExpr*> arbitrary_calls_;
-  // Those of them that may compute a column which the statement does not use.
-  absl::flat_hash_set<const FuncExpr*> calls_with_unused_columns_;
   // Those whose body, or a body that it inlines, has a locking clause.
   absl::flat_hash_set<const FuncExpr*> locking_calls_;
   // The functions whose bodies are being searched; one may be recursive.
@@ -230,7 +189,7 @@ class CallSearch {
 PlannedStmt* plan_with_repeated_functions(Query* statement,
                                           absl::FunctionRef<PlannedStmt*()> plan) {
   const RepeatedFunctions functions = call_cpp([&] {
-    CallSearch search(statement);
+    CallSearch search;
     search.add_calls(statement);
     return search.list_repeated_functions();
   });

@@ -59,26 +59,26 @@ bool can_push_down(PlannerInfo* root, RelOptInfo* relation, RestrictInfo* restri
 }
 
 // Returns the columns that `expressions` read, with SelfItemPointerAttributeNumber for ctid.
-// `is_sorted` makes all scans of a table start with the same columns, which are their sort keys.
-List* collect_attribute_numbers(List* expressions, Index index, Oid relation_oid, bool is_sorted) {
+List* collect_attribute_numbers(List* expressions, Index index, Oid relation_oid) {
   Bitmapset* members = nullptr;
   pull_varattnos(as_node(expressions), index, &members);
   const auto is_read = [&](int number) {
     return bms_is_member(number - FirstLowInvalidHeapAttributeNumber, members);
   };
   List* numbers = NIL;
+  if (is_read(SelfItemPointerAttributeNumber)) {
+    numbers = lappend_int(numbers, SelfItemPointerAttributeNumber);
+  }
   Relation table = table_open(relation_oid, NoLock);
   for (int number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
     const Form_pg_attribute attribute = TupleDescAttr(table->rd_att, number - 1);
     if (!attribute->attisdropped && attribute->attgenerated != ATTRIBUTE_GENERATED_VIRTUAL &&
-        (is_sorted || is_read(number) || is_read(InvalidAttrNumber))) {
+        (is_read(number) || is_read(InvalidAttrNumber))) {
       numbers = lappend_int(numbers, number);
     }
   }
   table_close(table, NoLock);
-  if (!is_read(SelfItemPointerAttributeNumber)) return numbers;
-  return list_insert_nth_int(numbers, is_sorted ? list_length(numbers) : 0,
-                             SelfItemPointerAttributeNumber);
+  return numbers;
 }
 
 // Within each security level, puts the filters that cannot fail first. They may guard the others,
@@ -147,8 +147,7 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   }
   // PostgreSQL may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
-  List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid,
-                                                      are_scans_sorted && !is_order_unused(root));
+  List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
                                     make_reduction_fields(*entry, attribute_numbers),
                                     makeBoolean(is_order_unused(root)),
