@@ -12,12 +12,9 @@ QUERIES = {
         WHERE (ctid::text::point)[0] < first + 1000""",
     "control": "SELECT count(*) FROM addresses WHERE address < '(1000,0)'",
 }
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ctid leaves its statement")
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=[OPEN] * (name == "function_result")) for name in QUERIES]
-)
+@pytest.mark.parametrize("name", QUERIES)
 def test_closed_range_misses_no_row(connection, name):
     connection.execute(
         """CREATE TABLE events AS SELECT generate_series(1, 3000) AS id;
@@ -29,3 +26,18 @@ def test_closed_range_misses_no_row(connection, name):
     )
     outcome = capture_outcome(connection, QUERIES[name])
     assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]
+
+
+def test_result_of_a_ctid_function_can_be_joined_and_filtered(oracle):
+    oracle.execute(
+        """CREATE TABLE events AS SELECT generate_series(1, 300) AS id;
+           CREATE FUNCTION find_rows(int) RETURNS TABLE (address tid, id int) STABLE LANGUAGE sql
+               AS 'SELECT ctid, id FROM events WHERE id <= $1';
+           CREATE FUNCTION find_same(tid) RETURNS SETOF int STABLE LANGUAGE sql
+               AS 'SELECT id FROM events WHERE ctid = $1'"""
+    )
+    for query in [
+        "SELECT e.id FROM events e, find_rows(e.id) r WHERE e.ctid = address AND r.id < 9",
+        "SELECT same FROM events, find_same(ctid) same WHERE same < 9",
+    ]:
+        oracle.assert_same_result(query)

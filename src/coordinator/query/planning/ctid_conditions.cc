@@ -1,6 +1,7 @@
 #include "coordinator/query/planning/ctid_conditions.h"
 
 #include <absl/base/no_destructor.h>
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <re2/re2.h>
 
@@ -9,6 +10,7 @@
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/changes/table_history.h"
+#include "coordinator/query/planning/repeated_functions.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -72,10 +74,21 @@ struct Scope {
   }
 };
 
-bool reads_ctid(void* tree) {
-  return has_descendant(tree, [](Node* node, Index) {
-    return IsA(node, Var) && as<Var>(node)->varattno == SelfItemPointerAttributeNumber;
-  });
+// Lets PostgreSQL inline a function for the analysis alone.
+bool is_reading_body = false;
+
+// Returns the call if `node` is a range table entry of a function that may_read_ctid().
+const FuncExpr* find_ctid_function(Node* node) {
+  if (!IsA(node, RangeTblEntry) || as<RangeTblEntry>(node)->rtekind != RTE_FUNCTION) return nullptr;
+  const auto* call =
+      as<FuncExpr>(linitial_node(RangeTblFunction, as<RangeTblEntry>(node)->functions)->funcexpr);
+  return IsA(call, FuncExpr) && call_postgres([&] { return may_read_ctid(call->funcid); })
+             ? call
+             : nullptr;
+}
+
+bool is_ctid_column(Node* node, Index /*depth*/ = 0) {
+  return IsA(node, Var) && as<Var>(node)->varattno == SelfItemPointerAttributeNumber;
 }
 
 bool is_any_of(auto value, std::initializer_list<decltype(value)> candidates) {
@@ -358,10 +371,22 @@ class ConditionGuard {
         foreach_node(List, row, entry->values_lists) lineage.add(trace_element(row));
         return lineage;
       case RTE_FUNCTION:
+        if (Query* body = find_body(entry)) return trace_column(body, number, scope);
         return trace(entry->functions, scope);
       default:
         return trace(entry->tablefunc, scope);
     }
+  }
+
+  Query* find_body(RangeTblEntry* entry) {
+    if (const auto known = bodies_.find(entry); known != bodies_.end()) return known->second;
+    const FuncExpr* call = find_ctid_function(as_node(entry));
+    const absl::Cleanup restore_flag = [previous = std::exchange(is_reading_body, true)] {
+      is_reading_body = previous;
+    };
+    // A recursive function has a new entry at each level.
+    const bool is_new = call != nullptr && bodies_.size() < kMaxBodyCount;
+    return bodies_[entry] = is_new ? find_inlined_body(entry, *call) : nullptr;
   }
 
   Lineage trace_sublink(const SubLink& sublink, const Scope& scope) {
@@ -460,6 +485,9 @@ class ConditionGuard {
     }
   }
 
+  static constexpr size_t kMaxBodyCount = 100;
+
+  absl::flat_hash_map<RangeTblEntry*, Query*> bodies_;
   absl::flat_hash_map<Node*, Lineage> lineages_;
 };
 
@@ -467,12 +495,15 @@ class ConditionGuard {
 
 void guard_ctid_conditions(Query* statement) {
   call_cpp([&] {
-    if (reads_ctid(statement)) ConditionGuard().trace(statement, {nullptr, nullptr});
+    const auto is_source = [](Node* node, Index) {
+      return is_ctid_column(node) || find_ctid_function(node) != nullptr;
+    };
+    if (has_descendant(statement, is_source)) ConditionGuard().trace(statement, {nullptr, nullptr});
   });
 }
 
 bool may_read_ctid(Oid function_oid) {
-  if (function_oid < FirstNormalObjectId) return false;
+  if (function_oid < FirstNormalObjectId || is_reading_body) return false;
   HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
   if (!HeapTupleIsValid(tuple)) return false;
   const auto* function = as<FormData_pg_proc>(GETSTRUCT(tuple));
@@ -488,7 +519,8 @@ bool may_read_ctid(Oid function_oid) {
                call_cpp([&] {
                  static const absl::NoDestructor<RE2> word(
                      R"((?i)\bctid\b|::tid\b|::text::point\b)", RE2::Latin1);
-                 return is_null ? RE2::PartialMatch(definition, *word) : reads_ctid(tree);
+                 return is_null ? RE2::PartialMatch(definition, *word)
+                                : has_descendant(tree, is_ctid_column);
                });
   }
   ReleaseSysCache(tuple);

@@ -9,6 +9,7 @@
 #include "postgres/server.h"
 
 extern "C" {
+#include "nodes/parsenodes.h"
 #include "nodes/plannodes.h"
 }
 
@@ -19,5 +20,9 @@ namespace mpp {
 PlannedStmt* plan_with_repeated_functions(Query* statement, absl::FunctionRef<PlannedStmt*()> plan);
 
 bool is_repeated_function(Oid function_oid);
+
+// Returns null unless PostgreSQL would inline `call`, the function of `entry`. Throws
+// PostgresError.
+Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call);
 
 }  // namespace mpp
