@@ -51,21 +51,31 @@ bool has_copy_scan(const PlanNode& node) {
          std::ranges::any_of(node.children, has_copy_scan);
 }
 
-// Returns true only if every attempt on one snapshot produces the same rows.
-bool has_fixed_rows(const PlanNode& node) {
+// Even a stable function can give another result in a later statement.
+bool is_volatile_or_postgres_call(const Expression& expression) {
+  return has_subexpression(expression, [](const Expression& node) {
+    return node.is_volatile || node.kind == ExpressionKind::kPostgresCall;
+  });
+}
+
+// Returns true only if every attempt on one snapshot produces the same rows, provided that only the
+// expressions for which `may_vary` is true can change their results.
+bool has_fixed_rows(const PlanNode& node, bool (*may_vary)(const Expression&)) {
   bool is_fixed = std::holds_alternative<ExchangeOperator>(node.operation) ||
                   std::holds_alternative<AppendOperator>(node.operation);
   if (const auto* scan = std::get_if<ScanOperator>(&node.operation)) {
     is_fixed = scan->sample_fraction == 1 && !scan->emits_distinct_samples &&
-               std::ranges::none_of(scan->filters, is_volatile) &&
+               std::ranges::none_of(scan->filters, may_vary) &&
                std::ranges::none_of(scan->columns, [](const ScanColumn& column) {
                  return column.schema.column_number == kRowLocatorColumn;
                });
   } else if (const auto* projection = std::get_if<ProjectOperator>(&node.operation)) {
     is_fixed =
-        std::ranges::none_of(projection->expressions, is_volatile, &NamedExpression::expression);
+        std::ranges::none_of(projection->expressions, may_vary, &NamedExpression::expression);
   }
-  return is_fixed && std::ranges::all_of(node.children, has_fixed_rows);
+  return is_fixed && std::ranges::all_of(node.children, [&](const PlanNode& child) {
+           return has_fixed_rows(child, may_vary);
+         });
 }
 
 bool has_sort(const PlanNode& node) {
@@ -222,6 +232,7 @@ class RetryingQuery final : public DistributedQuery {
         transaction_(std::move(transaction)),
         is_analyzed_(is_analyzed),
         has_arbitrary_rows_(has_arbitrary_rows),
+        is_deterministic_(has_fixed_rows(plan_->root, is_volatile_or_postgres_call)),
         grant_(make_admission_request(*plan_)),
         sources_(std::move(external_sources), get_session_memory_limit_bytes()),
         returned_rows_(retry_.has_spare_replicas()
@@ -237,7 +248,7 @@ class RetryingQuery final : public DistributedQuery {
     }
     const auto hold = std::bind_front(&RetryingQuery::hold_new_rows, this);
     while (true) {
-      if (held_rows_ && !returned_rows_.has_unmatched_rows()) {
+      if (held_rows_ && (is_deterministic_ || !returned_rows_.has_unmatched_rows())) {
         if (held_rows_->read_batch(batch)) break;
         held_rows_.reset();
       }
@@ -253,7 +264,10 @@ class RetryingQuery final : public DistributedQuery {
     }
     returned_rows_.add_rows(batch);
     // An idle cursor that can continue on other nodes need not delay a planned stop.
-    if (returned_rows_.is_complete() && has_fixed_rows(plan_->root)) attempt_->release_nodes();
+    if (is_deterministic_
+            ? returned_rows_.is_complete()
+            : !returned_rows_.exceeds_memory_limit() && has_fixed_rows(plan_->root, is_volatile))
+      attempt_->release_nodes();
     return true;
   }
 
@@ -322,6 +336,8 @@ class RetryingQuery final : public DistributedQuery {
   const TransactionContext transaction_;
   const bool is_analyzed_;
   const bool has_arbitrary_rows_;
+  // A repetition returns its new rows at once, so it needs no disk space for the whole result.
+  const bool is_deterministic_;
   // Spans all attempts, so that nodes are chosen after admission, and a repetition does not queue.
   std::optional<AdmissionGrant> grant_;
   ReadRetry retry_;

@@ -14,6 +14,7 @@ constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
 // A small batch may keep a whole message alive.
 constexpr size_t kMaxRetainedBatchCount = 16;
 constexpr size_t kFingerprintsPerBatch = 2048;
+constexpr size_t kMaxDeferredBytes = size_t{32} << 20;
 
 template <typename Fingerprints>
 void write_fingerprints(SpillFile& file, const Fingerprints& fingerprints) {
@@ -119,18 +120,19 @@ void ReturnedRows::start_matching() {
   unmatched_file_row_count_ = file_row_count_ = row_count_;
   unmatched_file_.reset();
   deferred_rows_.reset();
-  deferred_row_count_ = 0;
+  deferred_row_count_ = deferred_byte_count_ = 0;
   deferred_counts_.clear();
 }
 
 void ReturnedRows::match_rows(const Batch& rows, RowConsumer consume) {
-  if (!file_) return consume(remove_matching_rows(rows));
+  if (unmatched_file_row_count_ == 0) return consume(remove_matching_rows(rows));
   if (!deferred_rows_) deferred_rows_ = SpillFile::create(spill_options_.directory);
-  deferred_rows_->write_batch(rows);
+  deferred_byte_count_ += deferred_rows_->write_batch(rows);
   deferred_row_count_ += rows.row_count;
   for (const Fingerprint& fingerprint : compute_fingerprints(rows)) ++deferred_counts_[fingerprint];
   // A hash table takes about four times the space of its fingerprints, and a pass has two.
-  if (deferred_row_count_ >= std::max(max_row_count_ / 8, spill_options_.min_pass_row_count))
+  if (deferred_byte_count_ >= kMaxDeferredBytes ||
+      deferred_row_count_ >= std::max(max_row_count_ / 8, spill_options_.min_pass_row_count))
     match_deferred_rows(consume);
 }
 
@@ -165,7 +167,7 @@ void ReturnedRows::load_deferred_matches() {
 void ReturnedRows::match_deferred_rows(RowConsumer consume) {
   if (!deferred_rows_) return;
   load_deferred_matches();
-  deferred_row_count_ = 0;
+  deferred_row_count_ = deferred_byte_count_ = 0;
   const std::unique_ptr<SpillFile> rows = std::move(deferred_rows_);
   for (Batch batch; rows->read_batch(batch);) consume(remove_matching_rows(batch));
 }

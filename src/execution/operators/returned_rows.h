@@ -15,9 +15,10 @@
 namespace mpp {
 
 // Remembers the rows that a query has returned, so that another attempt can continue where a failed
-// one stopped, although it produces the rows in another order. The caller must hold back the rows
-// of the new attempt until that has produced all returned rows again. If it never does, because the
-// query is not deterministic, the two attempts cannot be combined.
+// one stopped, although it produces the rows in another order. Unless the query is deterministic,
+// the caller must hold back the rows of the new attempt until that has produced all returned rows
+// again. If it never does, because the query is not deterministic, the two attempts cannot be
+// combined.
 class ReturnedRows {
  public:
   struct SpillOptions {
@@ -35,11 +36,13 @@ class ReturnedRows {
         is_spill_allowed_(spill_options.has_value()),
         spill_options_(std::move(spill_options).value_or(SpillOptions())) {}
 
-  // Precondition: has_unmatched_rows() is false.
+  // The rows count as matched until the next start_matching().
   void add_rows(const Batch& rows);
   [[nodiscard]] bool is_empty() const { return row_count_ == 0; }
   // False once the rows have exceeded the memory limit, and could not be written to a file.
-  [[nodiscard]] bool is_complete() const { return row_count_ <= max_row_count_ || file_; }
+  [[nodiscard]] bool is_complete() const { return !exceeds_memory_limit() || file_; }
+
+  [[nodiscard]] bool exceeds_memory_limit() const { return row_count_ > max_row_count_; }
 
   // Marks all rows as unmatched. Precondition: is_complete().
   void start_matching();
@@ -88,6 +91,7 @@ class ReturnedRows {
   size_t unmatched_file_row_count_ = 0;
   std::unique_ptr<SpillFile> deferred_rows_;
   size_t deferred_row_count_ = 0;
+  size_t deferred_byte_count_ = 0;
   FingerprintCounts deferred_counts_;
 };
 

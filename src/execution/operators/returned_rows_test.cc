@@ -57,6 +57,35 @@ TEST(ReturnedRowsTest, RowsBeyondTheMemoryLimitAreMatchedInPasses) {
   }
 }
 
+TEST(ReturnedRowsTest, NewRowsCanBeReturnedDuringTheMatching) {
+  constexpr int64_t kRowCount = 600;
+  for (uint32_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    ReturnedRows returned_rows(seed * 200, {{{testing::TempDir()}, [] {}, 1 + seed * 3}});
+    std::vector<int64_t> values;
+    for (int64_t row = 0; row < kRowCount; ++row) values.push_back(row % 100);
+    std::vector<int64_t> result;
+    const auto return_rows = [&](const Batch& rows) {
+      returned_rows.add_rows(rows);
+      if (rows.row_count > 0)
+        result.push_back(flatten_vector(rows.columns[0]).get_values<int64_t>()[0]);
+    };
+    for (const int64_t row_count : {kRowCount / 6, kRowCount / 2, kRowCount / 3, kRowCount}) {
+      std::ranges::shuffle(values, generator);
+      returned_rows.start_matching();
+      for (const int64_t value : std::span(values).first(row_count))
+        returned_rows.match_rows({{make_constant_vector(TypeId::kInt64, value, 1)}, 1},
+                                 return_rows);
+    }
+    returned_rows.match_deferred_rows(return_rows);
+    EXPECT_FALSE(returned_rows.has_unmatched_rows());
+    std::ranges::sort(values);
+    std::ranges::sort(result);
+    EXPECT_EQ(result, values);
+  }
+}
+
 TEST(ReturnedRowsTest, FailedWriteOnlyPreventsTheRepetition) {
   ReturnedRows returned_rows(100, {{{testing::TempDir(), 1}, [] {}}});
   for (int64_t value = 0; value < 10000; ++value)
