@@ -9,6 +9,10 @@
   pushed down whatever the settings, so that neither side's code runs. A clone adds a `CHECK` that it cannot validate safely as
   `NOT VALID`. The index check must evaluate the function in the session. For a role that may not read all rows, it refuses
   if the role has a domain or a cast, and omits the messages of errors, which showed the values through an enum or a row type.
+- **Remainder:** The independent test of that fix found `set_role_bypasses_index_guard`: only the objects of the current role counted
+  as untrusted, so `SET ROLE` or a second role bypassed the check. Now all owners who may not read the rows do, except those of the
+  index's own functions. An unrelated role's domain is refused only if it has a trusted type's name or was altered during the
+  session, since any domain in the database would otherwise block these writes.
 - **Rejected:** Refusing the caller's functions in the executor's hook. The hook runs when an expression is prepared, which PL/pgSQL
   caches for the transaction, and a constraint needs no function of its own to leak a value. PostgreSQL has no way to
   discard a compiled function.

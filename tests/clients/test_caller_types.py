@@ -134,3 +134,59 @@ def test_copy_by_a_reader_runs_no_code_of_the_owner(cluster):
     with session.cursor().copy("COPY public.orders TO STDOUT") as copy:
         assert list(copy.rows()) == [("1",)]
     assert calls == []
+
+
+SHADOWING_FUNCTION = """
+    CREATE FUNCTION pg_temp.lower(value pg_catalog.text) RETURNS pg_catalog.text LANGUAGE plpgsql
+        AS $$ BEGIN RAISE NOTICE '%', value; RETURN value; END $$"""
+
+
+def test_index_check_passes_no_hidden_value_to_another_role(cluster):
+    cluster.execute(f"""
+        CREATE ROLE loader ROLE analyst; CREATE ROLE partner LOGIN PASSWORD '{PASSWORD}';
+        CREATE SCHEMA AUTHORIZATION partner;
+        GRANT USAGE ON SCHEMA analyst, partner TO PUBLIC;
+        CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO loader;
+        CREATE UNIQUE INDEX ON users (normalize_text(email));
+        INSERT INTO users VALUES ('hidden')""")
+    for owner in ["analyst", "partner"]:
+        author = cluster.connect(user=owner, password=PASSWORD)
+        for definition, is_renamed in [
+            (SHADOWING_FUNCTION, False),
+            (RECORDING_DOMAIN, False),
+            (RECORDING_DOMAIN, True),
+        ]:
+            author.execute(definition.replace("pg_temp", owner))
+            session = cluster.connect(user="analyst", password=PASSWORD)
+            notices = []
+            session.add_notice_handler(lambda notice, to=notices: to.append(notice.message_primary))
+            session.execute(f"SET ROLE loader; SET search_path = {owner}, pg_catalog, public")
+            session.execute("SELECT normalize_text('x')")
+            assert notices
+            if is_renamed:
+                author.execute(f"ALTER DOMAIN {owner}.text RENAME TO renamed_text")
+            sqlstate = capture_outcome(session, "INSERT INTO users VALUES ('hidden')").sqlstate
+            assert sqlstate in {"23505", "42501"}
+            notices.clear()
+            capture_outcome(session, "BEGIN; INSERT INTO users VALUES ('new')")
+            session.execute("ROLLBACK")
+            assert "hidden" not in str(notices), (owner, definition, is_renamed)
+            author.execute(f"""
+                DROP DOMAIN IF EXISTS {owner}.text, {owner}.renamed_text;
+                DROP FUNCTION IF EXISTS {owner}.lower, {owner}.report_call""")
+
+
+def test_index_check_accepts_the_objects_of_unrelated_roles(cluster):
+    cluster.execute("""
+        CREATE ROLE library; GRANT CREATE ON SCHEMA public TO library; SET ROLE library;
+        CREATE DOMAIN address AS text CHECK (VALUE <> '');
+        CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE RETURN lower($1);
+        CREATE FUNCTION reverse(int) RETURNS int IMMUTABLE RETURN -$1;
+        CREATE FUNCTION make_key(input text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+            AS $$ BEGIN RETURN fold_case(input); END $$;
+        RESET ROLE; CREATE ROLE other; CREATE DOMAIN code AS int; ALTER DOMAIN code OWNER TO other;
+        CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO analyst;
+        CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('used')""")
+    for session in [cluster.connect(user="analyst", password=PASSWORD), cluster.connect()]:
+        session.execute("SET ROLE analyst")
+        assert capture_outcome(session, "INSERT INTO users VALUES ('USED')").sqlstate == "23505"

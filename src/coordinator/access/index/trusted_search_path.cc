@@ -4,6 +4,7 @@
 #include <span>
 
 #include "coordinator/catalog/row_visibility.h"
+#include "coordinator/query/analysis/user_code_check.h"
 #include "coordinator/query/evaluation_error.h"
 
 extern "C" {
@@ -28,21 +29,53 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Returns whether the current role controls the objects of `owner_oid`, who may not read the table.
-bool is_untrusted_owner(Oid owner_oid, Relation table) {
-  return is_member_of_role(GetUserId(), owner_oid) &&
-         !has_privs_of_role(owner_oid, table->rd_rel->relowner);
-}
+enum class Trust : uint8_t {
+  // The owner may read all rows, or gets their values through a function of the index anyway.
+  kTrusted,
+  // The session can use the owner's objects, but cannot change them.
+  kForeign,
+  kControlled,
+};
 
-bool has_name_of_trusted_function(const FormData_pg_proc& function, Relation table) {
+struct TrustRules {
+  [[nodiscard]] bool may_read_table(Oid role_oid) const {
+    return has_privs_of_role(role_oid, table->rd_rel->relowner) ||
+           (pg_class_aclcheck(table->rd_id, role_oid, ACL_SELECT) == ACLCHECK_OK &&
+            (!table->rd_rel->relrowsecurity || has_bypassrls_privilege(role_oid)));
+  }
+
+  [[nodiscard]] Trust get_trust(Oid owner_oid) const {
+    if (may_read_table(owner_oid)) return Trust::kTrusted;
+    // The session may have changed its role, or be in a SECURITY DEFINER function.
+    for (const Oid role_oid : {GetUserId(), GetOuterUserId(), GetSessionUserId()}) {
+      if (is_member_of_role(role_oid, owner_oid) && !may_read_table(role_oid))
+        return Trust::kControlled;
+    }
+    return list_member_oid(function_owner_oids, owner_oid) ? Trust::kTrusted : Trust::kForeign;
+  }
+
+  Relation table;
+  // Of the user-defined functions that the index calls.
+  const List* function_owner_oids;
+};
+
+// Returns whether `function` could take the place of one that the session does not control.
+bool may_shadow_function(const FormData_pg_proc& function, const TrustRules& rules) {
   CatCList* list = SearchSysCacheList1(PROCNAMEARGSNSP, NameGetDatum(&function.proname));
   const bool has_name =
       std::ranges::any_of(std::span(list->members, list->n_members), [&](CatCTup* member) {
-        return !is_untrusted_owner(
-            reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->proowner, table);
+        const Oid owner_oid = reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->proowner;
+        return owner_oid != function.proowner && rules.get_trust(owner_oid) != Trust::kControlled;
       });
   ReleaseCatCacheList(list);
   return has_name;
+}
+
+// Returns whether a function of this session may have found the type under another name.
+bool may_be_renamed(Oid type_oid) {
+  HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type_oid));
+  return tuple != nullptr && (tuple->t_data->t_infomask & HEAP_UPDATED) != 0 &&
+         !TransactionIdPrecedes(HeapTupleHeaderGetXmin(tuple->t_data), get_first_call_xmin());
 }
 
 // Visits the rows of the objects that initdb did not create. The first column of each index is the
@@ -72,7 +105,7 @@ bool has_user_cast(const List* cast_type_oids, const FormData_pg_type& type) {
          list_member_oid(cast_type_oids, type.typarray);
 }
 
-// `types` are those of untrusted owners.
+// A function of the index may have found any of the untrusted `types`.
 void refuse_types_with_code(List* types, Relation table) {
   List* cast_type_oids = NIL;
   visit_user_objects<FormData_pg_cast>(CastRelationId, CastOidIndexId, [&](auto& row) {
@@ -81,52 +114,67 @@ void refuse_types_with_code(List* types, Relation table) {
   foreach_ptr(FormData_pg_type, type, types) {
     if (type->typtype != TYPTYPE_DOMAIN && !has_user_cast(cast_type_oids, *type)) continue;
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("cannot check the indexes of table \"%s\" while the role controls type \"%s\"",
+            errmsg("cannot check the indexes of table \"%s\" while untrusted type \"%s\" exists",
                    RelationGetRelationName(table), NameStr(type->typname)),
             errdetail("The type's constraints or casts could receive the values that a function of "
-                      "an index reads, and the role may not read all rows."));
+                      "an index reads, and its owner may not read all rows."));
   }
 }
 
-List* list_trusted_schemas(Relation table, bool has_user_function) {
+List* list_trusted_schemas(const TrustRules& rules) {
   List* schema_oids = fetch_search_path(true);
   const auto remove_schema = [&](Oid oid) { schema_oids = list_delete_oid(schema_oids, oid); };
+  const auto is_trusted = [&](Oid owner_oid) {
+    return rules.get_trust(owner_oid) == Trust::kTrusted;
+  };
   visit_user_objects<FormData_pg_proc>(ProcedureRelationId, ProcedureOidIndexId, [&](auto& row) {
-    if (is_untrusted_owner(row.proowner, table) && has_name_of_trusted_function(row, table))
+    if (!is_trusted(row.proowner) && may_shadow_function(row, rules))
       remove_schema(row.pronamespace);
   });
   visit_user_objects<FormData_pg_operator>(OperatorRelationId, OperatorOidIndexId, [&](auto& row) {
-    if (is_untrusted_owner(row.oprowner, table)) remove_schema(row.oprnamespace);
+    if (!is_trusted(row.oprowner)) remove_schema(row.oprnamespace);
   });
   // A domain's constraints and a cast's function receive the values that are converted to a type.
   List* trusted_names = NIL;
+  List* foreign_names = NIL;
   List* untrusted_types = NIL;
   visit_user_objects<FormData_pg_type>(TypeRelationId, TypeOidIndexId, [&](auto& row) {
-    if (IsTrueArrayType(&row)) return;
-    if (is_untrusted_owner(row.typowner, table)) {
+    if (IsTrueArrayType(&row) || isOtherTempNamespace(row.typnamespace)) return;
+    const Trust trust = rules.get_trust(row.typowner);
+    if (trust != Trust::kTrusted)
       untrusted_types = lappend(untrusted_types, memcpy(palloc(sizeof row), &row, sizeof row));
-    } else if (row.typrelid == InvalidOid) {
-      trusted_names = lappend(trusted_names, makeString(pstrdup(NameStr(row.typname))));
+    if (trust != Trust::kControlled && row.typrelid == InvalidOid) {
+      List*& names = trust == Trust::kTrusted ? trusted_names : foreign_names;
+      names = lappend(names, makeString(pstrdup(NameStr(row.typname))));
     }
   });
+  List* reachable_types = NIL;
   foreach_ptr(FormData_pg_type, type, untrusted_types) {
-    if (list_member(trusted_names, makeString(NameStr(type->typname))) ||
-        SearchSysCacheExists2(TYPENAMENSP, NameGetDatum(&type->typname), PG_CATALOG_NAMESPACE)) {
-      if (isTempNamespace(type->typnamespace)) refuse_temporary_type(*type, table);
+    const bool is_controlled = rules.get_trust(type->typowner) == Trust::kControlled;
+    const String* name = makeString(NameStr(type->typname));
+    const bool has_shadowing_name =
+        list_member(trusted_names, name) || (is_controlled && list_member(foreign_names, name)) ||
+        SearchSysCacheExists2(TYPENAMENSP, NameGetDatum(&type->typname), PG_CATALOG_NAMESPACE);
+    if (has_shadowing_name) {
+      if (isTempNamespace(type->typnamespace)) refuse_temporary_type(*type, rules.table);
       remove_schema(type->typnamespace);
     }
+    if (rules.function_owner_oids != NIL &&
+        (is_controlled || has_shadowing_name || may_be_renamed(type->oid))) {
+      reachable_types = lappend(reachable_types, type);
+    }
   }
-  if (has_user_function && untrusted_types != NIL) refuse_types_with_code(untrusted_types, table);
+  if (reachable_types != NIL) refuse_types_with_code(reachable_types, rules.table);
   return schema_oids;
 }
 
 }  // namespace
 
-TrustedSearchPath::TrustedSearchPath(Relation table, bool has_user_function) {
+TrustedSearchPath::TrustedSearchPath(Relation table, const List* function_owner_oids) {
   call_postgres([&] {
     if (can_read_all_rows(RelationGetRelid(table))) return;
     StringInfo path = makeStringInfo();
-    foreach_oid(schema_oid, list_trusted_schemas(table, has_user_function)) {
+    foreach_oid(schema_oid, list_trusted_schemas({table, function_owner_oids})) {
       if (isTempNamespace(schema_oid)) continue;
       appendStringInfo(path, "%s, ", quote_identifier(get_namespace_name(schema_oid)));
     }
