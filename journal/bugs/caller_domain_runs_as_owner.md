@@ -13,6 +13,8 @@
   as untrusted, so `SET ROLE` or a second role bypassed the check. Now all owners who may not read the rows do, except those of the
   index's own functions. An unrelated role's domain is refused only if it has a trusted type's name or was altered during the
   session, since any domain in the database would otherwise block these writes.
+- **Remainder:** `debug_print_plan_shows_hidden_rows`, from the same test: the custom plans of an index's function showed each existing
+  value to the client. The check now sets `client_min_messages` to `error` (`tests/clients/test_index_check_messages.py`).
 - **Rejected:** Refusing the caller's functions in the executor's hook. The hook runs when an expression is prepared, which PL/pgSQL
   caches for the transaction, and a constraint needs no function of its own to leak a value. PostgreSQL has no way to
   discard a compiled function.

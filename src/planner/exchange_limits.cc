@@ -137,6 +137,14 @@ bool has_streaming_append(PlanNode& node) {
   return false;
 }
 
+void remove_row_limits(QueryPlan& plan) {
+  visit_roots(plan, [](PlanNode& root) {
+    visit_plan(root, [](PlanNode& node) {
+      if (auto* exchange = get_operator<ExchangeOperator>(node)) exchange->max_row_count = 0;
+    });
+  });
+}
+
 bool has_row_limits(QueryPlan& plan) {
   bool result = false;
   visit_roots(plan, [&](PlanNode& root) {

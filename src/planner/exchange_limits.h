@@ -18,6 +18,7 @@ void propose_row_limit(PlanNode& node, double min_row_count = 0);
 void finish_row_limits(QueryPlan& plan, const OptimizerInput& input);
 
 bool has_row_limits(QueryPlan& plan);
+void remove_row_limits(QueryPlan& plan);
 // Returns whether a branch of an append can return rows of `node` before the other branches run.
 bool has_streaming_append(PlanNode& node);
 

@@ -10,7 +10,7 @@ from harness.oracle import capture_outcome
 PASSWORD = "password"
 RECORDING_DOMAIN = """
     CREATE FUNCTION pg_temp.report_call(value pg_catalog.text) RETURNS bool LANGUAGE plpgsql
-        AS $$ BEGIN RAISE NOTICE '% %', current_user, value; RETURN true; END $$;
+        AS $$ BEGIN RAISE INFO '% %', current_user, value; RETURN true; END $$;
     CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (pg_temp.report_call(VALUE))"""
 
 
@@ -126,7 +126,7 @@ def test_index_check_accepts_a_role_with_its_own_tables_and_types(cluster):
 def test_copy_by_a_reader_runs_no_code_of_the_owner(cluster):
     cluster.execute("""
         CREATE FUNCTION report_user() RETURNS int LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RAISE NOTICE '%', current_user; RETURN 0; END $$;
+            AS $$ BEGIN RAISE INFO '%', current_user; RETURN 0; END $$;
         CREATE TABLE orders AS SELECT 1 AS id; GRANT SELECT ON orders TO analyst;
         CREATE INDEX ON orders (id) WHERE id > report_user()""")
     session, calls = open_analyst_session(cluster)
@@ -138,7 +138,7 @@ def test_copy_by_a_reader_runs_no_code_of_the_owner(cluster):
 
 SHADOWING_FUNCTION = """
     CREATE FUNCTION pg_temp.lower(value pg_catalog.text) RETURNS pg_catalog.text LANGUAGE plpgsql
-        AS $$ BEGIN RAISE NOTICE '%', value; RETURN value; END $$"""
+        AS $$ BEGIN RAISE INFO '%', value; RETURN value; END $$"""
 
 
 def test_index_check_passes_no_hidden_value_to_another_role(cluster):

@@ -126,7 +126,7 @@ def test_index_function_reads_hidden_rows(owner, analyst, language, body):
     analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     analyst.execute(f"""
         CREATE OR REPLACE FUNCTION analyst.lower(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RAISE NOTICE '%', value; RETURN pg_catalog.lower(value); END $$;
+            AS $$ BEGIN RAISE INFO '%', value; RETURN pg_catalog.lower(value); END $$;
         SET search_path = analyst, pg_catalog, public;
         INSERT INTO {table} VALUES ('new')""")
     assert set(notices) == {"new"}
@@ -286,7 +286,7 @@ def test_index_function_gets_no_temporary_type(owner, analyst):
     analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     analyst.execute("""
         CREATE FUNCTION pg_temp.print_value(value text) RETURNS bool LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RAISE NOTICE '%', value; RETURN true; END $$;
+            AS $$ BEGIN RAISE INFO '%', value; RETURN true; END $$;
         CREATE DOMAIN pg_temp.address AS text CHECK (pg_temp.print_value(VALUE));
         SET search_path = pg_catalog""")
     with pytest.raises(psycopg.errors.InsufficientPrivilege, match="temporary type"):

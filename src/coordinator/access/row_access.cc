@@ -196,10 +196,12 @@ TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, LockReq
   const int64_t first_locator = locator;
   const bool follows_updates = std::exchange(request.follows_updates, true);
   const TM_Result result = lock_version(relation, cache, locator, request, failure);
-  if (result != TM_Ok || !failure.traversed) return result;
+  // The transaction's own change of a later version conflicts with its lock no more than that
+  // update.
+  if ((result != TM_Ok && result != TM_SelfModified) || !failure.traversed) return result;
   cache.store_row(cache.load_row(locator), locator, scratch_slot);
   if (is_key_changed(cache, cache.load_row(first_locator), scratch_slot)) {
-    return follows_updates ? TM_Ok : TM_Updated;
+    return follows_updates ? result : TM_Updated;
   }
   locator = first_locator;
   failure.traversed = false;

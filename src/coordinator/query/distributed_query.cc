@@ -20,6 +20,7 @@
 #include "execution/operators/returned_rows.h"
 #include "execution/spill_file.h"
 #include "planner/cached_broadcasts.h"
+#include "planner/exchange_limits.h"
 #include "planner/memory_estimate.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
@@ -288,8 +289,12 @@ class RetryingQuery final : public DistributedQuery {
  private:
   [[nodiscard]] std::shared_ptr<const QueryPlan> assign_nodes() const {
     auto assigned_plan = std::make_shared<QueryPlan>(*plan_);
-    // After the first row, a cache miss could not be answered with another plan.
-    if (!returned_rows_.is_empty()) remove_broadcast_caching(*assigned_plan);
+    // After the first row, a cache miss could not be answered with another plan. Nor could an
+    // exceeded row limit, although fewer nodes now send the same rows.
+    if (!returned_rows_.is_empty()) {
+      remove_broadcast_caching(*assigned_plan);
+      remove_row_limits(*assigned_plan);
+    }
     assign_plan_to_replicas(*assigned_plan);
     return assigned_plan;
   }

@@ -183,6 +183,9 @@ TrustedSearchPath::TrustedSearchPath(Relation table, const List* function_owner_
     settings_level_ = NewGUCNestLevel();
     set_config_option("search_path", path->data, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true,
                       0, false);
+    // The plans of debug_print_plan and the notices of functions can contain values.
+    set_config_option("client_min_messages", "error", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE,
+                      true, 0, false);
   });
 }
 

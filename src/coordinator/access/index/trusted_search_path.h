@@ -10,7 +10,7 @@ namespace mpp {
 // existing ones. If the role may not read those, their values must not reach code of any owner who
 // may not read them either. While this object exists, search_path therefore lacks the schemas in
 // which such an owner has something that could take the place of another role's function, operator
-// or type. Other names resolve as for the new row.
+// or type. Other names resolve as for the new row, and the client gets no notice or log message.
 //
 // A PL/pgSQL function keeps the types that its first call has found, whatever their later names.
 // If the index calls a user's function, the constructor therefore raises 42501 for such an owner's
