@@ -427,3 +427,23 @@ def test_mirrored_hosts_after_both_failovers(tmp_path):
         target.promote()
         target.data_nodes[1].kill()
         assert target.fetch_balance() == 2
+
+
+def test_repeated_backup_completes_the_manifests_of_its_parts(start_cluster, backup_root):
+    cluster = start_cluster(1)
+    node, backup = cluster.data_nodes[0], backup_root / "backup"
+    create_amounts(cluster, "amounts")
+    node.arm_fault("backup_after_segment", "pause")
+    attempt = run_in_background(back_up, cluster, backup, "--on-nodes")
+    node.wait_for_fault("backup_after_segment")
+    # The last step fails, which leaves the files of a backup that is killed before it.
+    part_manifest = backup / "data0/manifest.json"
+    part_manifest.mkdir()
+    node.disarm_all_faults()
+    assert attempt.exception()
+    manifest = (backup / "manifest.json").read_text()
+    part_manifest.rmdir()
+    back_up(cluster, backup, "--on-nodes")
+    assert part_manifest.read_text() == (backup / "manifest.json").read_text() == manifest
+    run_mppctl("verify-backup", "--from", backup)
+    assert "not an empty directory" in back_up(cluster, backup, "--on-nodes", check=False).stderr

@@ -209,10 +209,8 @@ class Backup {
     }
     summarize_coordinator_files();
     if (!options_.base_backup_directory.empty()) link_coordinator_files();
-    write_manifests();
+    write_manifest(output_directory_, manifest_);
     fmt::print(stderr, "Reused {} MB\n", reused_bytes_ / 1'000'000);
-    fmt::print("The backup in \"{}\" is complete. It has the commits up to {}.\n",
-               output_directory_.string(), manifest_.consistent_at);
   }
 
  private:
@@ -467,22 +465,6 @@ class Backup {
     }
   }
 
-  void write_manifests() {
-    write_manifest(output_directory_, manifest_);
-    fs::remove(output_directory_ / kUnfinishedMarkerName);
-    if (!options_.is_backup_on_nodes) return;
-    const std::string text = read_file(output_directory_ / mpp::kManifestFileName).value();
-    try {
-      run_in_parallel(parts_.size(), [&](size_t index) {
-        parts_[index].connection->fetch_bytes("SELECT mpp.finish_backup_part($1, $2)",
-                                              {parts_[index].directory, text});
-      });
-    } catch (const std::runtime_error& error) {
-      throw_error("the backup is complete, but its {} must be copied to the other machines: {}",
-                  mpp::kManifestFileName, error.what());
-    }
-  }
-
   const ClusterConfig& config_;
   const Options& options_;
   const fs::path cluster_directory_;
@@ -502,6 +484,30 @@ class Backup {
   uint64_t reused_bytes_ = 0;
 };
 
+// The steps after the manifest, which a repeated command can take too.
+void finish_backup(const ClusterConfig& config, const Options& options,
+                   const fs::path& output_directory) {
+  const Manifest manifest = read_manifest(output_directory);
+  const std::string text = read_file(output_directory / mpp::kManifestFileName).value();
+  const std::span<const NodeConfig> nodes = config.get_data_nodes();
+  try {
+    run_in_parallel(nodes.size(), [&](size_t index) {
+      const std::string name = get_backup_node_name(index);
+      if (!options.is_backup_on_nodes || !manifest.has_part(name)) return;
+      connect_to_node(config, nodes[index])
+          .fetch_bytes("SELECT mpp.finish_backup_part($1, $2)", {output_directory / name, text});
+    });
+  } catch (const std::runtime_error& error) {
+    throw_error(
+        "the backup is complete, but its {} must be copied to the other machines, as a repeated "
+        "command does: {}",
+        mpp::kManifestFileName, error.what());
+  }
+  fs::remove(output_directory / kUnfinishedMarkerName);
+  fmt::print("The backup in \"{}\" is complete. It has the commits up to {}.\n",
+             output_directory.string(), manifest.consistent_at);
+}
+
 }  // namespace
 
 void back_up_cluster(const Options& options) {
@@ -514,9 +520,7 @@ void back_up_cluster(const Options& options) {
   }
   const fs::path output_directory = fs::weakly_canonical(fs::absolute(options.backup_directory));
   const fs::path marker_path = output_directory / kUnfinishedMarkerName;
-  const bool is_resumed =
-      fs::exists(marker_path) && !fs::exists(output_directory / mpp::kManifestFileName);
-  if (!is_resumed && fs::exists(output_directory) &&
+  if (!fs::exists(marker_path) && fs::exists(output_directory) &&
       (!fs::is_directory(output_directory) || !fs::is_empty(output_directory))) {
     throw_error("--to \"{}\" is not an empty directory", output_directory.string());
   }
@@ -526,6 +530,15 @@ void back_up_cluster(const Options& options) {
       throw_error("--to \"{}\" is inside the data directory of node \"{}\"",
                   output_directory.string(), server.get_node().name);
     }
+  }
+  const auto lock_marker = [&](const FileDescriptor& marker) {
+    if (try_lock_file(marker, std::chrono::seconds(2))) return;
+    throw_error("another backup is being written to \"{}\"", output_directory.string());
+  };
+  if (fs::exists(output_directory / mpp::kManifestFileName)) {
+    const FileDescriptor marker(marker_path, O_WRONLY);
+    lock_marker(marker);
+    return finish_backup(config, options, output_directory);
   }
   FailedSources failed_sources;
   std::optional<Backup> backup;
@@ -537,12 +550,11 @@ void back_up_cluster(const Options& options) {
       output_directory,
       fs::perms::owner_all | (options.is_backup_on_nodes ? kSearchable : fs::perms::none));
   const FileDescriptor marker(marker_path, O_WRONLY | O_CREAT);
-  if (!try_lock_file(marker, std::chrono::seconds(2))) {
-    throw_error("another backup is being written to \"{}\"", output_directory.string());
-  }
+  lock_marker(marker);
   while (true) {
     try {
-      return backup->run(marker);
+      backup->run(marker);
+      return finish_backup(config, options, output_directory);
     } catch (const PartError& error) {
       if (config.mirror_count == 0 || !failed_sources.insert(error.source).second) throw;
       fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());

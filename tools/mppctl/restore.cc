@@ -203,6 +203,9 @@ void disable_subscriptions(const ClusterConfig& config, const Server& server,
       !has_wal_record(backup_directory, "--relation=1664/0/6100")) {
     return;
   }
+  // The start compares the backup's settings with the configuration.
+  const fs::path settings_path = server.get_data_directory() / kSettingsFileName;
+  const std::string backup_settings = read_file(settings_path).value_or("");
   configure_server(config, server, context);
   Command command = context.make_command(
       "postgres", server.get_data_directory(),
@@ -214,6 +217,7 @@ void disable_subscriptions(const ClusterConfig& config, const Server& server,
   command.is_killed_with_caller = true;
   const CommandResult result = run_command(command);
   if (!result.is_success) throw_error("could not disable the subscriptions:\n{}", result.output);
+  write_file(settings_path, backup_settings, 0600, context.account);
   fmt::print("All subscriptions are disabled; ALTER SUBSCRIPTION enables them.\n");
 }
 
