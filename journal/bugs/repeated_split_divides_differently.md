@@ -13,8 +13,9 @@
   an abandoned and a real one, and `VACUUM` erases from the surviving parts which rule made them. Only for shards that descend from such
   a split does `recover-shard` still warn, and require `--force` beside a round-robin table with a dropped column. That check now ignores
   a database whose `DROP DATABASE` was interrupted.
-- **Read, not reproduced:** A disk on which `VACUUM` has removed the dropped column cannot repeat a split by hash. That needs a `VACUUM` that
-  reached no other replica, and the replacement of that replica before the split.
+- **A gap in the first fix:** A disk on which `VACUUM` had cleared the distribution columns could not repeat a split by hash, which other
+  replicas had made, and the guard no longer applied. The segments still store the dropped column, so the record now also has the columns of
+  each hashed table.
 - **Tests:** `tests/replication/test_repeated_split_loses_rows.py`; `SplitHistoryTest.RepeatsTheRecordedSplitsAndNoAbandonedOne` is seeded.
   `test_split_by_an_earlier_release_is_repeated` is an expected failure.
-- **Cost:** The layout grows by about 25 bytes for each split, and by 8 for each round-robin table that a split has met.
+- **Cost:** The layout grows by about 25 bytes for each split, and by 8 for each round-robin and about 16 for each hashed table that a split has met.

@@ -13,8 +13,8 @@
 namespace mpp {
 
 // The cluster version that has added ShardMap::fence_gxid, ReplicaStatus::prepared_gxids,
-// ClusterLayout::splits, SplitReplica::is_recorded, and the fields of RecoverReplica from
-// `is_preparation` on.
+// ClusterLayout::splits, the fields of SplitReplica from `is_recorded` on, and the fields of
+// RecoverReplica from `is_preparation` on.
 inline constexpr uint32_t kVerifiedRecoveryVersion = 7;
 
 // A notification of the current map. The node uses it only to send the files of a load to the
@@ -87,6 +87,15 @@ struct CopyReplica {
   uint64_t copy_count = 0;
 };
 
+struct StorageDistribution {
+  StorageId storage_id = 0;
+  bool is_replicated = false;
+  // Empty unless the table is hashed.
+  std::vector<ColumnNumber> distribution_columns;
+
+  bool operator==(const StorageDistribution&) const = default;
+};
+
 struct SplitPart {
   ShardReplica replica;
   BucketRange buckets;
@@ -103,6 +112,9 @@ struct SplitReplica {
   std::vector<StorageId> round_robin_storage_ids;
   // The request repeats a split that has divided no other table by origin.
   bool is_recorded = false;
+  // With `is_recorded`, the columns of the hashed tables, for the segments that no longer name
+  // them.
+  std::vector<StorageDistribution> distributions;
 };
 
 // Turns the node's own replica of a lost shard, even an incomplete one, into `replica`, after its
@@ -140,13 +152,6 @@ struct TableDivision {
   bool operator==(const TableDivision&) const = default;
 };
 
-struct StorageDistribution {
-  StorageId storage_id = 0;
-  bool is_replicated = false;
-  // Empty unless the table is hashed.
-  std::vector<ColumnNumber> distribution_columns;
-};
-
 // Turns the tables of format version 1, which belong to no shard, into two replicas with the id
 // kInitialReplicaId: of the replicated shard, and of the shard whose id is the node's index. Reads
 // and writes no segment. Until then the node refuses both shards.
@@ -164,6 +169,8 @@ struct ReplicaBuildReply {
   uint64_t vote_number = 0;
   // After the last round of a split, an entry for each table that has a segment.
   std::vector<TableDivision> divisions;
+  // Those of the tables that it has divided by hash. Since kVerifiedRecoveryVersion.
+  std::vector<StorageDistribution> distributions;
 };
 
 // Removes the node's replica of the shard, and the files of an unfinished copy or split into it,

@@ -99,6 +99,25 @@ def test_split_by_hash_is_repeated_beside_deleted_round_robin_rows(cluster):
     assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
 
 
+def test_split_by_hash_is_repeated_on_a_vacuumed_disk(cluster):
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    cluster.stop()
+    earlier_disks = copy_disks(cluster)
+    cluster.start()
+    cluster.execute("VACUUM notes")
+    cluster.stop()
+    disks = {node: node.copy_disk(f"{node.name}_vacuumed") for node in cluster.data_nodes}
+    # As if the replicas had been replaced by copies of others, which VACUUM has not reached.
+    for node, disk in earlier_disks.items():
+        node.restore_disk(disk)
+    run_command(cluster, "start")
+    repeat_acceptance(cluster, *(f"--from={node.name}" for node in disks))
+    cluster.resize(3)
+    return_with_unsplit_disk(cluster, disks)
+    repeat_acceptance(cluster)
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
 def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
     cluster = create_notes(start_cluster(1, max_node_count=4))
     cluster.execute("ALTER TABLE notes DROP COLUMN key")

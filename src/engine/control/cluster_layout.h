@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/shard_map.h"
-#include "storage/schema.h"
+#include "engine/replica_protocol.h"
 
 namespace mpp {
 
@@ -31,6 +31,8 @@ struct SplitRecord {
   // The split has divided a table by origin if this and the earlier records list its storage an odd
   // number of times. A table that is round-robin in all splits thus takes one entry.
   std::vector<StorageId> toggled_storage_ids;
+  // The tables that this split is the first to divide by hash.
+  std::vector<StorageDistribution> new_distributions;
 
   bool operator==(const SplitRecord&) const = default;
 };

@@ -212,6 +212,7 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
   ++job.round_count;
   job.round_byte_count = 0;
   job.divisions.clear();
+  job.distributions.clear();
   const auto send_request = [&](NodeIndex node_index, ReplicaRequest request) {
     job.unanswered_request_ids.insert(environment_.send_request(
         node_index, monitor_.get_node(node_index).connection.generation, std::move(request)));
@@ -251,6 +252,7 @@ bool JobRunner::handle_reply(uint64_t request_id, const ReplicaReply& reply) {
       job.round_byte_count += result->byte_count;
       job.total_byte_count += result->byte_count;
       job.divisions.push_back(result->divisions);
+      std::ranges::copy(result->distributions, std::back_inserter(job.distributions));
     } else {
       job.error = std::get<ErrorInfo>(reply).message;
     }
@@ -277,7 +279,8 @@ void JobRunner::apply_result(const RunningJob& job) {
       return editor_.add_replica(job.shard_id, {job.node_index, job.replica_id});
     case JobKind::kSplit:
       if (editor_.get_next().cluster_version >= kVerifiedRecoveryVersion)
-        record_split(editor_.edit_layout(), job.shard_id, job.parts, job.divisions);
+        record_split(editor_.edit_layout(), job.shard_id, job.parts, job.divisions,
+                     job.distributions);
       return editor_.split_shard(job.shard_id, job.parts);
     case JobKind::kLeaderChange:
       return editor_.change_leader(job.shard_id, job.node_index);

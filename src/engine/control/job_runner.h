@@ -97,6 +97,7 @@ class JobRunner {
     uint64_t total_byte_count = 0;
     // From each reply of a split's latest round.
     std::vector<std::vector<TableDivision>> divisions;
+    std::vector<StorageDistribution> distributions;
     // The job is abandoned if this is not empty.
     std::string error;
   };

@@ -73,11 +73,13 @@ std::set<StorageId> list_round_robin_storages(std::span<const SplitRecord> recor
 std::optional<SplitReplica> find_last_split(const ClusterLayout& layout, ShardId shard_id) {
   const SplitRecord* record = find_record(layout, shard_id);
   if (record == nullptr) return infer_last_split(layout.bucket_ranges, shard_id);
-  const std::set<StorageId> storage_ids =
-      list_round_robin_storages({layout.splits.data(), record + 1});
+  const std::span<const SplitRecord> records(layout.splits.data(), record + 1);
+  const std::set<StorageId> storage_ids = list_round_robin_storages(records);
   SplitReplica split{.source = {record->source_id},
                      .round_robin_storage_ids = {storage_ids.begin(), storage_ids.end()},
                      .is_recorded = true};
+  for (const SplitRecord& each : records)
+    std::ranges::copy(each.new_distributions, std::back_inserter(split.distributions));
   for (const ShardId part_id : record->part_ids)
     split.parts.push_back({{part_id}, layout.bucket_ranges.at(part_id)});
   return split;
@@ -86,7 +88,8 @@ std::optional<SplitReplica> find_last_split(const ClusterLayout& layout, ShardId
 }  // namespace
 
 void record_split(ClusterLayout& layout, ShardId source_id, std::span<const SplitPart> parts,
-                  std::span<const std::vector<TableDivision>> replies) {
+                  std::span<const std::vector<TableDivision>> replies,
+                  std::span<const StorageDistribution> distributions) {
   const std::set<StorageId> previous_ids = list_round_robin_storages(layout.splits);
   std::set<StorageId> toggled_ids;
   for (const std::vector<TableDivision>& reply : replies) {
@@ -99,6 +102,14 @@ void record_split(ClusterLayout& layout, ShardId source_id, std::span<const Spli
                      .replica_id = parts.front().replica.replica_id,
                      .toggled_storage_ids = {toggled_ids.begin(), toggled_ids.end()}};
   for (const SplitPart& part : parts) record.part_ids.push_back(part.replica.shard_id);
+  std::set<StorageId> hashed_ids;
+  for (const SplitRecord& earlier : layout.splits) {
+    for (const StorageDistribution& each : earlier.new_distributions)
+      hashed_ids.insert(each.storage_id);
+  }
+  std::ranges::copy_if(
+      distributions, std::back_inserter(record.new_distributions),
+      [&](const StorageDistribution& each) { return hashed_ids.insert(each.storage_id).second; });
   layout.splits.push_back(std::move(record));
 }
 

@@ -8,9 +8,10 @@
 namespace mpp {
 
 // Appends a SplitRecord to `layout`. `replies` has ReplicaBuildReply::divisions of each replica,
-// which agree on the rules.
+// which agree on the rules. `distributions` may repeat a table.
 void record_split(ClusterLayout& layout, ShardId source_id, std::span<const SplitPart> parts,
-                  std::span<const std::vector<TableDivision>> replies);
+                  std::span<const std::vector<TableDivision>> replies,
+                  std::span<const StorageDistribution> distributions = {});
 
 // Returns the splits that have made the shard `shard_id` from that of `source`, the oldest first,
 // or nothing if it is no such part. Only `source` has a replica id in the result. A split without a

@@ -270,8 +270,14 @@ void ReplicaService::split_replica(const Requester& requester, const SplitReplic
   for (size_t index = 0; index < split.images.size(); ++index) {
     replicas.emplace_back(request.parts[index].replica, std::move(split.images[index]));
   }
+  NodeStore::Lock lock = store_.acquire_lock();
+  if (store_.get_node_record().epoch.cluster_version < kVerifiedRecoveryVersion)
+    split.distributions.clear();
+  lock.unlock();
   finish_round(requester, std::move(replicas),
-               {.byte_count = split.byte_count, .divisions = std::move(split.divisions)});
+               {.byte_count = split.byte_count,
+                .divisions = std::move(split.divisions),
+                .distributions = std::move(split.distributions)});
 }
 
 void ReplicaService::handle(const Requester& requester, UpgradeStorages request) {

@@ -69,6 +69,19 @@ bool is_round_robin(const TableImage& table, const SplitReplica& request) {
   });
 }
 
+// VACUUM removes a dropped distribution column from the design, but not from the segment.
+void restore_distribution_columns(const StoredSegment& stored, StorageId storage_id,
+                                  const SplitReplica& request, SegmentDesign& design) {
+  const auto recorded =
+      std::ranges::find(request.distributions, storage_id, &StorageDistribution::storage_id);
+  if (recorded == request.distributions.end()) return;
+  const std::vector<ColumnSchema> columns = stored.segment->get_columns();
+  if (std::ranges::all_of(recorded->distribution_columns, [&](ColumnNumber number) {
+        return std::ranges::count(columns, number, &ColumnSchema::column_number) > 0;
+      }))
+    design.distribution_columns = recorded->distribution_columns;
+}
+
 SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
                            const SegmentDesign& design, std::span<const SplitPart> parts,
                            const SegmentBuilder& builder) {
@@ -150,7 +163,14 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
     for (const SegmentImage& segment : table.segments) {
       const StoredSegment& stored = *segment.stored;
       SegmentDesign design = stored.metadata.design;
-      if (division.is_round_robin) design.distribution_columns.clear();
+      if (division.is_round_robin) {
+        design.distribution_columns.clear();
+      } else if (design.distribution_columns.empty()) {
+        restore_distribution_columns(stored, storage_id, request, design);
+      } else if (result.distributions.empty() ||
+                 result.distributions.back().storage_id != storage_id) {
+        result.distributions.push_back({storage_id, false, design.distribution_columns});
+      }
       const std::string key =
           fmt::format("{}{}:{}:{}", key_prefix, storage_id, design.distribution_columns.size(),
                       get_content_key(stored));

@@ -33,6 +33,8 @@ struct SplitImages {
   std::vector<TableDivision> divisions;
   // The size of the source segments that were not in the cache.
   uint64_t byte_count = 0;
+  // Of the tables that were divided by hash.
+  std::vector<StorageDistribution> distributions;
 };
 
 // Reads the segments that are not in `cache`, and may write files. Calls `before_rewrite` with the
