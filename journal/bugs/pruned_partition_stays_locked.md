@@ -1,10 +1,11 @@
-# A query keeps the lock of a pruned partition that is new or partitioned (open)
+# A query of a copy or a view locks the partitions that it has pruned (open)
 
-- **Found by:** The fix of [the other pruned partitions](query_locks_pruned_partitions.md).
-- **Symptom:** DDL on such a partition waits for the transaction of a query that has read a copy or a view. It deadlocks if that transaction then
-  locks the parent.
-- **Cause:** Until the next advance, the stored rows of a new partition, or of the default partition beside it, may lie outside its bounds. Their
-  deletions are then needed for a right result, and a dropped storage reads as empty. The lock of a partitioned table keeps its scanned leaves in the catalog.
-- **Fix:** None. Releasing the first kind would allow wrong results, unless dropped storages were retired; that was rejected for its disk space, without a
-  prototype. Releasing the second was not tried: `EXPLAIN ANALYZE` reads the names of the leaves after the execution.
+- **Found by:** Independent testing of 0.3.0.
+- **Symptom:** `TRUNCATE` or `DROP` of such a partition waits for the query's transaction. So does `ATTACH PARTITION` if it is the default partition.
+- **Cause:** The plan scans the changes of all partitions, and a dropped storage reads as empty. A pruned partition's deletions are needed if its
+  stored rows lie outside its current bounds, as after they have moved from the default partition to a new one.
+- **Attempt:** The query released each leaf whose bounds had held since the base, judged by the `xmin` of the rows of `pg_inherits`. It passed its
+  tests and a stress run, but [gave wrong results](frozen_catalog_releases_default_partition.md), and was reverted.
+- **Not tried:** Recording each member's bounds in the state row at each advance. Retiring the dropped storages of sources, whose space every report
+  and base would then retain.
 - **Test:** `test_no_pruned_partition_stays_locked` in `tests/derived/test_pruned_partition_locks.py`, with expected failures.

@@ -1,11 +1,7 @@
-# A query that read a copy or a view locked the partitions that it had pruned
+# A query that read one table's copy locked the pruned partitions of another
 
 - **Found by:** Independent testing of 0.3.0.
-- **Symptom:** `TRUNCATE` of a partition waited for the transaction of a query that had pruned it, even if the copy was another table's.
-- **Cause:** The plan scans the changes of all partitions, and a dropped storage reads as empty, so the locks were kept.
-- **Fix:** The filter that prunes a partition also rejects its stored and its changed rows, provided that its bounds have held since the base.
-  The query releases such leaves. It keeps those attached after the base, and the default partition beside them, whose old rows may be in their range.
-  It also keeps partitioned ones, so that no scanned table can be dropped.
-- **Rejected:** Retiring each dropped storage of a source would need no such condition, but every report and base would retain its space.
-- **Test:** `tests/derived/test_pruned_partition_locks.py`. [The remaining locks](pruned_partition_stays_locked.md) are a known issue.
-- **Cost:** One catalog scan for each partitioned table of such a query.
+- **Symptom:** `TRUNCATE` of a partition waited for the transaction of a query that had pruned it, and had read a copy of another table.
+- **Cause:** The check of the candidates locks all partitions of their sources. They were released only if the plan read no derived table.
+- **Fix:** The query keeps only those of the sources of the derived tables that it reads. [That rest is open](pruned_partition_stays_locked.md).
+- **Test:** `test_query_of_another_derived_table_releases_the_partitions` in `tests/derived/test_pruned_partition_locks.py`.

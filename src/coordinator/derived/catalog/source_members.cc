@@ -9,13 +9,8 @@
 
 extern "C" {
 #include "access/attmap.h"
-#include "access/genam.h"
-#include "access/htup_details.h"
-#include "access/transam.h"
-#include "catalog/partition.h"
 #include "catalog/pg_inherits.h"
 #include "storage/lmgr.h"
-#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 }
 
@@ -51,55 +46,7 @@ bool has_replaced_column(const SourceMember& recorded, const SourceMember& curre
              .in1 != recorded.column_numbers.end();
 }
 
-// C-style code. Returns the partitions of the table whose bounds have held since `base`.
-List* list_bounded_partitions(Relation catalog, Oid table_oid, const DistributedSnapshot& base) {
-  ScanKeyData key;
-  ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
-              ObjectIdGetDatum(table_oid));
-  SysScanDesc scan = systable_beginscan(catalog, InheritsParentIndexId, true, nullptr, 1, &key);
-  const FullTransactionId next_id = ReadNextFullTransactionId();
-  List* partition_oids = NIL;
-  int row_count = 0;
-  while (HeapTuple row = systable_getnext(scan)) {
-    ++row_count;
-    // The id may be that of a subtransaction, which `base` does not list.
-    const TransactionId creator_id = HeapTupleHeaderGetXmin(row->t_data);
-    if (FullTransactionIdFromAllowableAt(next_id, creator_id).value < base.get_xmin())
-      partition_oids =
-          lappend_oid(partition_oids, static_cast<Form_pg_inherits>(GETSTRUCT(row))->inhrelid);
-  }
-  systable_endscan(scan);
-  if (list_length(partition_oids) == row_count) return partition_oids;
-  // A default partition's bounds shrink with each new sibling.
-  return list_delete_oid(partition_oids, get_default_partition_oid(table_oid));
-}
-
 }  // namespace
-
-std::vector<Oid> list_unprunable_partitions(Oid table_oid, const DistributedSnapshot& base) {
-  const auto is_partitioned = [](Oid oid) {
-    return get_rel_relkind(oid) == RELKIND_PARTITIONED_TABLE;
-  };
-  if (!call_postgres([&] { return is_partitioned(table_oid); })) return {};
-  const OpenRelation catalog(InheritsRelationId);
-  const List* unprunable_oids = call_postgres([&] {
-    // Those whose bounds, and whose ancestors' bounds, have held since `base`.
-    List* bounded_oids = lappend_oid(NIL, table_oid);
-    List* leaf_oids = NIL;
-    for (int index = 0; index < list_length(bounded_oids); ++index) {
-      const Oid oid = list_nth_oid(bounded_oids, index);
-      if (!is_partitioned(oid)) {
-        leaf_oids = lappend_oid(leaf_oids, oid);
-        continue;
-      }
-      bounded_oids = list_concat(bounded_oids, list_bounded_partitions(catalog.get(), oid, base));
-    }
-    return list_difference_oid(list_inheritors(table_oid), leaf_oids);
-  });
-  std::vector<Oid> oids;
-  foreach_oid(oid, unprunable_oids) oids.push_back(oid);
-  return oids;
-}
 
 bool try_lock_sources(const DerivedTable& table) {
   return call_postgres([&] {

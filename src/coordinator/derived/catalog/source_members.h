@@ -18,11 +18,6 @@ struct SourceInspection {
 // Returns false instead of waiting for the lock of a source or a partition.
 bool try_lock_sources(const DerivedTable& table);
 
-// Returns the descendants of the source whose locks a reader of `base` needs even if it has pruned
-// them: the partitioned ones, and those whose rows in `base` may be outside their current bounds.
-// A filter that excludes any other partition also rejects its stored and its changed rows.
-std::vector<Oid> list_unprunable_partitions(Oid table_oid, const DistributedSnapshot& base);
-
 // Returns whether the storage id of a distributed table cannot be read.
 bool has_damaged_file(Oid table_oid);
 

@@ -5,7 +5,6 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/derived/catalog/derived_lookup.h"
-#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/copy_candidates.h"
@@ -14,6 +13,7 @@
 #include "coordinator/query/query_settings.h"
 #include "planner/driver/optimizer.h"
 #include "planner/plan_tree.h"
+#include "postgres/inheritors.h"
 #include "postgres/relation_locks.h"
 
 namespace mpp {
@@ -79,15 +79,15 @@ std::vector<DerivedTable> list_derived_candidates(
   return usable_tables;
 }
 
-// The plan may still scan the changes of those partitions. If one is truncated meanwhile, some
-// nodes read it as empty, which affects only rows that the query's filter rejects.
+// The plan scans the changes of all partitions of its derived tables' sources. Those stay locked,
+// because a dropped storage reads as empty, and its deletions may cancel stored rows.
 void release_pruned_partitions(std::vector<Oid> pruned_oids, std::span<const DerivedTable> tables,
                                const DerivedTableReport& report) {
   for (const DerivedTable& table : tables) {
     if (pruned_oids.empty() || !report.used_ids.contains(table.object_oid)) continue;
     for (const DerivedSource& source : table.sources) {
-      for (const Oid oid : list_unprunable_partitions(source.table_oid, table.base))
-        std::erase(pruned_oids, oid);
+      const List* member_oids = call_postgres([&] { return list_inheritors(source.table_oid); });
+      std::erase_if(pruned_oids, [&](Oid oid) { return list_member_oid(member_oids, oid); });
     }
   }
   release_share_locks(pruned_oids);
