@@ -18,7 +18,7 @@ ROW_COUNT = 60000
 def upgrade_node(cluster, node):
     run_mppctl("stop", "--dir", cluster.directory, "--node", node.name, "--immediate")
     offer_version_7(node)
-    run_mppctl("start", "--dir", cluster.directory, "--node", node.name, "--timeout=5", check=False)
+    cluster.start(node)
 
 
 def offer_version_7(node):

@@ -108,7 +108,7 @@ def test_stop_of_a_host_refuses_to_fail_a_transaction(tmp_path):
         hosts.start()
         hosts.execute(CREATE_PARCELS)
         node = hosts.data_nodes[1]
-        command = ("stop", *hosts.get_layout(node), "--timeout=5")
+        command = ("stop", *hosts.get_layout(node))
         with open_cursor(hosts, "SELECT *, gen_random_uuid() FROM parcels", 1000) as session:
             assert "no node was stopped" in get_mppctl_error(*command)
             assert session.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 1000

@@ -1,5 +1,7 @@
 """A disk from before a split supplies every row that was committed before it was copied."""
 
+import re
+
 import pytest
 from test_lost_shards import LATE_INSERT, accept_data_loss, create_facts, lose_disk, run_command
 from test_lost_shards import ROW_COUNT as FACT_COUNT
@@ -126,9 +128,12 @@ def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
     disk = node.copy_disk()
     writer = cluster.connect(autocommit=False)
     writer.execute("DELETE FROM facts")
+    attempts = r"the split of shard (\d+) will be retried"
     for node_count in (2, 4):
         cluster.set_node_count(node_count)
-        assert run_command(cluster, "resize", "--nodes", node_count, "--timeout", 3).returncode == 1
+        command = (cluster, "resize", "--nodes", node_count, "--timeout", 3)
+        wait_until(lambda command=command: "no progress" in run_command(*command).stderr, 180)
+        wait_until(lambda: len(set(re.findall(attempts, cluster.coordinator.read_log()))) == 4)
     cluster.restart()
     cluster.resize(4)
     # The first node may have all parts of one shard, which any division restores.

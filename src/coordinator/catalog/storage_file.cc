@@ -111,26 +111,31 @@ std::optional<StorageId> read_page(Relation relation) {
   });
 }
 
+// A damaged page may have the id of any storage, which may be kept for it, but never dropped.
+enum class DamagedPages : uint8_t { kInclude, kSkip };
+
 void list_directory_storages(const fs::path& directory, Oid database_oid,
-                             std::vector<StorageId>& storage_ids) {
+                             DamagedPages damaged_pages, std::vector<StorageId>& storage_ids) {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
     if (entry.file_size(error) != BLCKSZ || entry.path().string().ends_with("_init")) continue;
     PGAlignedBlock page;
     if (!std::ifstream(entry.path(), std::ios::binary).read(page.data, BLCKSZ)) continue;
-    if (const auto storage_id = parse_page(page.data, database_oid)) {
+    const std::optional<StorageId> storage_id = parse_page(page.data, database_oid);
+    if (storage_id && (damaged_pages == DamagedPages::kInclude ||
+                       call_postgres([&] { return PageIsVerified(page.data, 0, 0, nullptr); })))
       storage_ids.push_back(*storage_id);
-    }
   }
 }
 
-std::vector<StorageId> list_file_storages(Oid database_oid) {
+std::vector<StorageId> list_file_storages(Oid database_oid,
+                                          DamagedPages damaged_pages = DamagedPages::kInclude) {
   const std::string database = std::to_string(database_oid);
   std::vector<StorageId> storage_ids;
-  list_directory_storages(fs::path("base") / database, database_oid, storage_ids);
+  list_directory_storages(fs::path("base") / database, database_oid, damaged_pages, storage_ids);
   for (const fs::directory_entry& tablespace : fs::directory_iterator(PG_TBLSPC_DIR)) {
     list_directory_storages(tablespace.path() / TABLESPACE_VERSION_DIRECTORY / database,
-                            database_oid, storage_ids);
+                            database_oid, damaged_pages, storage_ids);
   }
   return storage_ids;
 }
@@ -252,7 +257,7 @@ std::set<StorageId> list_cluster_storages() {
 
 // Release 0.2.0 could reuse the id of an orphaned file for a table of another database.
 std::vector<StorageId> list_database_storages(Oid database_oid) {
-  std::vector<StorageId> storage_ids = list_file_storages(database_oid);
+  std::vector<StorageId> storage_ids = list_file_storages(database_oid, DamagedPages::kSkip);
   for (const Oid other_oid : list_database_directories()) {
     if (other_oid == database_oid || storage_ids.empty()) continue;
     const std::vector<StorageId> other_ids = list_file_storages(other_oid);
