@@ -3,6 +3,7 @@
 import tempfile
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.cluster import run_mppctl
@@ -24,10 +25,21 @@ def disk():
         disk.close()
 
 
-# A repetition of the last query would have to hold back its new rows, which could differ.
+# With this condition, a repetition has to hold back its new rows, which could differ.
+POSTGRES_CALL = "to_char(id, 'RN') <> ''"
+HELD_ROWS = pytest.mark.xfail(
+    strict=False, raises=psycopg.errors.DiskFull, reason="the held rows may exceed the disk"
+)
+
+
 @pytest.mark.parametrize(
     ("memory_limit", "condition", "is_stopped"),
-    [("1MB", "true", True), ("64MB", "true", True), ("1MB", "to_char(id, 'RN') <> ''", False)],
+    [
+        ("1MB", "true", True),
+        ("64MB", "true", True),
+        ("1MB", POSTGRES_CALL, False),
+        pytest.param("64MB", POSTGRES_CALL, True, marks=HELD_ROWS),
+    ],
 )
 def test_planned_stop_fails_no_large_cursor(
     disk, start_cluster, memory_limit, condition, is_stopped
