@@ -23,4 +23,4 @@
 - **Remains:** [What no statement shows](ctid_tested_outside_statement.md).
 - **Test:** `tests/queries/test_ctids.py`.
 - **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's
-  function of it, is refused even if it would be complete. A SQL set function that mentions `ctid`, has a `tid` argument or casts to `tid` is not inlined.
+  function of it, is refused even if it would be complete. A SQL set function that mentions `ctid`, has a `tid` parameter or result column, or casts to `tid` is not inlined.

@@ -4,7 +4,7 @@
 - **Symptom:** A client that assumes that all blocks are below the table's size still misses rows without an error if it:
   - tests the ctids after it has fetched them, stored them in a table, or returned them from a function that PostgreSQL could not inline;
   - subtracts an open range from the table with `EXCEPT` or `NOT EXISTS`;
-  - tests a view's ctid column in a SQL set function that has no `tid` argument and no cast to `tid` or `point`;
+  - tests or returns a view's ctid column in a SQL set function that has no `tid` parameter or result of its own, and no cast to `tid` or `point`;
   - sends invented ctids for equality, which look like those of deleted rows;
   - ends its last range below the current size, because the table has grown. That needs another session to have read the size again, and
     the range to come from a session that has not read it.

@@ -2,7 +2,7 @@
 
 **Found by** the independent test of the fixes for foreign tables and snapshots.
 
-**Symptom.** At READ COMMITTED, the query fails if it waits for a rewrite or `REFRESH`. So does `EXECUTE` if an argument has run a query.
+**Symptom.** At READ COMMITTED, the query fails if it waits for a rewrite or `REFRESH`. So does a utility statement that has already run a query, as in an argument of `EXECUTE` or an event trigger.
 PostgreSQL returns the rows, or none after `ALTER TABLE` or `TRUNCATE`.
 
 **Cause.** The query has its caller's snapshot, which does not see the new storage.

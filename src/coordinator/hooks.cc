@@ -199,7 +199,7 @@ bool check_permissions(List* range_table, List* permissions, bool should_report_
 
 void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
-  note_snapshot_use(*query);
+  note_snapshot_use();
   register_held_snapshots();
   prepare_past_query(*query);
   note_partition_reads(*query);

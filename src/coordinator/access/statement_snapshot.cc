@@ -107,8 +107,6 @@ PlannedStmt* plan_with_current_storages(Query* query,
   return plan(query);
 }
 
-void note_snapshot_use(const QueryDesc& query) {
-  if (query.snapshot == renewable.snapshot) renewable = {};
-}
+void note_snapshot_use() { renewable = {}; }
 
 }  // namespace mpp

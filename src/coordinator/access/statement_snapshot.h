@@ -8,10 +8,6 @@
 
 #include "postgres/hook_calls.h"
 
-extern "C" {
-#include "executor/execdesc.h"
-}
-
 namespace mpp {
 
 // Runs such a statement with a copy of the active snapshot, which the planner may replace. The
@@ -22,8 +18,8 @@ void run_with_renewable_snapshot(UtilityCall call, UtilityStage next_stage);
 // snapshot, renews that and plans a copy of `query`, since rows may have moved to a new partition.
 PlannedStmt* plan_with_current_storages(Query* query, absl::FunctionRef<PlannedStmt*(Query*)> plan);
 
-// Called before an executor starts. A snapshot with which a query has run, as for an argument of
-// EXECUTE, is no longer renewable.
-void note_snapshot_use(const QueryDesc& query);
+// Called before any executor starts, as for an argument of EXECUTE or an action of a rule. It may
+// have a copy of the snapshot, which is therefore no longer renewable.
+void note_snapshot_use();
 
 }  // namespace mpp

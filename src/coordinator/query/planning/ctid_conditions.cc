@@ -19,6 +19,7 @@ extern "C" {
 #include "catalog/pg_language_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
+#include "funcapi.h"
 #include "miscadmin.h"
 #include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
@@ -514,9 +515,12 @@ bool may_read_ctid(Oid function_oid) {
     const Datum source = SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_prosrc);
     const char* definition = TextDatumGetCString(is_null ? source : body);
     void* tree = is_null ? nullptr : stringToNode(definition);
-    may_read = std::ranges::count(std::span(&function->proargtypes.values[0], function->pronargs),
-                                  TIDOID) > 0 ||
-               call_cpp([&] {
+    Oid* type_oids = nullptr;
+    char** names = nullptr;
+    char* modes = nullptr;
+    const int parameter_count = get_func_arg_info(tuple, &type_oids, &names, &modes);
+    may_read = function->prorettype == TIDOID ||
+               std::count(type_oids, type_oids + parameter_count, TIDOID) > 0 || call_cpp([&] {
                  static const absl::NoDestructor<RE2> word(
                      R"((?i)\bctid\b|::tid\b|::text::point\b)", RE2::Latin1);
                  return is_null ? RE2::PartialMatch(definition, *word)
