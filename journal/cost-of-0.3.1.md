@@ -1,6 +1,6 @@
 # The cost of the correctness fixes in 0.3.1
 
-Release 0.3.0 (`5f47ec17`) ran against `253895ef`, a development commit of 0.3.1. Later commits were not measured.
+Release 0.3.0 (`5f47ec17`) ran against `253895ef`, a development commit of 0.3.1. [A later commit](#a-later-commit) had a shorter comparison.
 Two figures are worse than 0.3.0's range: **a join with a foreign table takes 29 times as long**, and **the commit p99
 with views is 61 ms instead of 42 ms**. The median rates of reports, transfers and lookups are within that range or above it.
 
@@ -67,3 +67,19 @@ Single samples of 0.3.1 are also worse than 0.3.0's worst in one other row: the 
 
 Clusters on several machines, failovers, resizes, named snapshots, partitioned tables, volatile filters and stalled clients.
 Runs of 15 s do not show the cost of maintaining views over a long time.
+
+## A later commit
+
+`22754eb9` ran against 0.3.0 by the same method, without the file loads and the foreign join. It has the smaller messages of gathers, the
+hashing of a cursor's rows, and the admission of bulk changes. The host was much noisier: each commit's own runs differ by up to three
+times. Every check passed. The medians of the reports are 11% lower, but the best runs are equal, so these runs neither show nor exclude a cost of that size.
+
+| | 0.3.0 | `22754eb9` | Ratio | Range |
+|---|---|---|---|---|
+| Base tables: thousands of reports an hour | 1,725; 1,297; 1,667 | 1,438; 1,790; 1,479 | 0.89 | Inside |
+| Base tables: commit p99 (ms) | 38.8; 48.4; 34.1 | 37.1; 30.2; 40.0 | 0.96 | Inside |
+| Views: thousands of reports an hour | 3,878; 2,717; 2,711 | 1,800; 3,863; 2,430 | 0.89 | Worse |
+| Views: commit p99 (ms) | 40.5; 87.0; 65.3 | 94.3; 39.7; 80.5 | 1.23 | Inside |
+| A cursor over 10 million rows, with `psql` (s) | 6.9; 7.0; 8.7 | 11.1; 6.9; 7.5 | 1.07 | Inside |
+| The same rows with `SELECT` (s) | 5.3; 5.5; 5.9 | 7.8; 5.0; 5.4 | 0.99 | Inside |
+| Transfers a second (first sample) | 2,497; 1,065; 1,764 | 1,043; 2,792; 2,728 | 1.55 | Better |

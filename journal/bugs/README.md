@@ -3,7 +3,7 @@
 Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones, and the open parts of
 others, are the [known issues](../../README.md#known-issues).
 
-- [A node that was added after a backup stops the restored cluster at its next restart (open)](added_node_rejects_restored_cluster.md)
+- [A node that was added after a backup stops the restored cluster at its next restart](added_node_rejects_restored_cluster.md)
 - [A query in the message of a cursor skipped admission](admission_cursor.md)
 - [An advance lost a new minimum or maximum](advance_drops_extreme.md)
 - [The view advisor runs the code of a statement's author](advice_runs_authors_code.md)
@@ -12,19 +12,22 @@ others, are the [known issues](../../README.md#known-issues).
 - [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)
 - [A failed allocation left a commit half applied](allocation_failure_in_commit.md)
 - [ALTER TABLE could not validate its rewritten rows](alter_type_row_validation.md)
-- [ANALYZE omits some uncommitted changes from its row count (open)](analyze_uncommitted_changes.md)
+- [ANALYZE omitted some uncommitted changes from its row count](analyze_uncommitted_changes.md)
 - [A restarted standby with an apply delay was not promoted automatically](apply_delay_blocks_promotion.md)
 - [A long array took 400 bytes per element on every node](array_parameter_memory.md)
 - [A correlated min or max ignored its collation](as_of_extremum_collation.md)
 - [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
 - [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
+- [The new `attach-standby` could not attach a standby to a coordinator of 0.3.0](attach_standby_beside_previous_coordinator.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
+- [`attach-standby` denied that the coordinator was replaced, right after a promotion](attachment_right_after_promotion.md)
 - [An automatic snapshot outlived the extension](automatic_snapshot_outlives_extension.md)
-- [A backlog sustained an overload (open)](backlog_sustains_overload.md)
+- [A backlog sustained an overload](backlog_sustains_overload.md)
 - [A backup failed although every shard had an intact replica](backup_avoids_whole_nodes.md)
 - [A backup or a new standby copied a zeroed block of a running coordinator](backup_copies_damaged_state_file.md)
 - [A backup failed although other replicas could supply it](backup_fails_for_unreachable_replica.md)
 - [A backup filled a data node's disk](backup_fills_node_disk.md)
+- [A backup with `--on-nodes` that was killed after its manifest could not be repeated](backup_killed_after_manifest.md)
 - [A resumed backup on the nodes shared its files with a killed one](backup_on_nodes_beside_orphan.md)
 - [A backup read a part from the wrong server](backup_reads_wrong_node.md)
 - [A resumed backup raced with the first one's pg_basebackup](backup_resumed_beside_orphan.md)
@@ -39,6 +42,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
 - [A bulk UPDATE computed unaffected generated columns again](bulk_update_recomputes_generated.md)
 - [Bulk modifications locked the rows of unchanged references](bulk_write_locks_kept_references.md)
+- [A role's domain ran as a table's owner, and received hidden rows](caller_domain_runs_as_owner.md)
 - [Cancelled regular expression searches accumulated on a node](cancelled_searches_accumulate.md)
 - [A cascade after a rewrite deleted a later row](cascade_after_own_rewrite.md)
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
@@ -46,8 +50,10 @@ others, are the [known issues](../../README.md#known-issues).
 - [A change scan that waited for a rename read the former column](change_scan_reads_renamed_column.md)
 - [Change scans missed DDL that followed their snapshot, analysis or planning](change_scans_beside_ddl.md)
 - [A CHECK raises the error of a stable expression that no row reaches](check_evaluates_stable_expression_without_rows.md)
+- [A load into a table with an expression unique index took quadratic time](checked_index_rescans_per_row.md)
 - [A dropped function, a dropped collation or a failing CHECK prevented a restore](clone_fails_on_dropped_function.md)
 - [A clone ignored a new modifier of a composite type's field](clone_ignores_attribute_modifier.md)
+- [A clone lost NO INHERIT and INCLUDE](clone_loses_constraint_clauses.md)
 - [The clone of a dropped parent or incremental view lacked rows](clone_of_retired_storage_skips_checks.md)
 - [A clone silently lacked constraints](clone_omits_constraints.md)
 - [A clone printed, parsed and evaluated its source's expressions](clone_runs_owners_function_as_caller.md)
@@ -78,7 +84,8 @@ others, are the [known issues](../../README.md#known-issues).
 - [A password file stayed readable](credential_files_stay_readable.md)
 - [A cross join reversed the rows of VALUES](cross_join_order_in_do_nothing.md)
 - [The ctid of a row was refused as a bound](ctid_of_row_refused_as_bound.md)
-- [An extraction by ranges of ctid blocks misses most rows (open)](ctid_ranges_miss_rows.md)
+- [An extraction by ranges of ctid blocks missed most rows](ctid_ranges_miss_rows.md)
+- [A walk over ctid blocks that no statement shows misses rows (open)](ctid_tested_outside_statement.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [`currtid2` does not follow a row's update](currtid_misses_updated_row.md)
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
@@ -98,12 +105,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [A damaged page without records ended the engine at each write](damaged_free_record_page.md)
 - [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
 - [A damaged small segment made its whole node unusable](damaged_small_segment.md)
+- [A damaged storage id made DROP DATABASE erase another database's retained rows](damaged_storage_id_drops_retained_rows.md)
 - [Functions without a collation used the nodes' locale](database_locale.md)
 - [A deferrable key was accepted and checked at once](deferrable_using_index.md)
 - [A source that locks rows was evaluated twice](deferred_row_locking_source.md)
 - [Autovacuum leaked the rows of an orphaned temporary table](deferred_temporary_storage.md)
 - [A cursor had the privileges of the role that fetched from it](definer_cursor_refused.md)
-- [READ COMMITTED fails with 40001 on a deleted row, because another row has moved (open)](deleted_row_reported_as_moved.md)
+- [READ COMMITTED failed with 40001 on a deleted row, because another row had moved](deleted_row_reported_as_moved.md)
 - [Any role could prevent the rebuild of a copy or view](dependency_blocks_rebuild.md)
 - [A view that can store no rows keeps its base from 0.3.0](dependent_view_keeps_base.md)
 - [Partition DDL deadlocked because of a copy or view](detach_deadlocks_with_advance.md)
@@ -114,11 +122,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
 - [A domain constraint uses the old value of a setting](domain_check_uses_old_setting.md)
 - [A built-in conversion restored a revoked access in a past read](domain_input_reads_past_permissions.md)
+- [A node that was down kept an upgraded cluster at version 6](drained_node_blocks_cluster_version.md)
 - [A running drained node kept a restored cluster from serving](drained_node_blocks_restore.md)
 - [Beside a leftover drained node, an election stops the only current coordinator](drained_node_stops_promoted_standby.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
 - [Snapshots of a reloaded table blocked backups without a reason](dropped_damaged_table_blocks_backups.md)
-- [DROP DATABASE leaks an orphaned temporary table (open)](dropped_database_leaks_temporary_table.md)
+- [DROP DATABASE leaked an orphaned temporary table](dropped_database_leaks_temporary_table.md)
+- [The lookup of a dropped table raised XX000](dropped_table_fails_lookup.md)
 - [A dropped table was found by an earlier name and owner](dropped_table_unknown_by_last_name.md)
 - [A dump with two wide values in a row did not restore](dump_long_line.md)
 - [pg_dump warns of a dependency loop for each copy](dump_warns_about_copies.md)
@@ -130,6 +140,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A node that had lost its vote elected a detached standby](empty_node_elects_detached_standby.md)
 - [An empty table hid a dropped one of its name](empty_table_hides_dropped_table.md)
 - [A vote without writes stayed prepared for ever](empty_vote_stays_prepared.md)
+- [A task without end retained old row versions without a limit](endless_task_retains_versions.md)
 - [Nested enum comparisons took gigabytes](enum_comparison_memory.md)
 - [A view refused enum and bytea keys](enum_key_refused.md)
 - [An event trigger's rows stayed on the wrong shards](event_trigger_inserts_into_new_table.md)
@@ -158,9 +169,11 @@ others, are the [known issues](../../README.md#known-issues).
 - [A user's schema named mpp crashes the coordinator](foreign_mpp_schema_crashes_coordinator.md)
 - [A hidden error of a foreign scan lost writes, or crashed](foreign_scan_in_hidden_error.md)
 - [A transaction of a former leader locked rows that it had never touched](former_leader_keeps_rows.md)
+- [A report counted moved rows twice after VACUUM FREEZE](frozen_catalog_releases_default_partition.md)
 - [A commit removed an intact follower for a full disk or for its leader's damaged file](full_disks_remove_replicas.md)
 - [A node that restarted with a full disk never rejoined](full_node_never_rejoins.md)
 - [A function body called a revoked built-in function](function_body_execute_privilege.md)
+- [A function that read a view made a cursor refuse any changed setting](function_with_view_refuses_changed_setting.md)
 - [A prepared statement locks all partitions](generic_plan_locks_all_partitions.md)
 - [A glob loaded the files of two exports](glob_mixes_two_exports.md)
 - [A rejected row was reported in the preceding file](glob_reports_wrong_file_and_line.md)
@@ -168,12 +181,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [An expression failed before any row reached it](guarded_stable_expression.md)
 - [An initplan ran although no row reached it](guarded_uncorrelated_subquery.md)
 - [A replaced coordinator with a hanging disk kept new clients](hanging_coordinator_keeps_clients.md)
+- [Clients waited without a limit for a hanging disk of the coordinator](hanging_disk_blocks_clients.md)
 - [A list of nine names ignored a nondeterministic collation](hashed_list_of_names.md)
 - [A table that became a heap had no TOAST table](heap_conversion_lacks_toast.md)
 - [A hidden error of an open cursor lost foreign writes](hidden_cursor_error_loses_foreign_write.md)
 - [History ignored columns that were replaced in a detached partition](history_of_reattached_partition.md)
 - [The query history showed a superuser's message to another role](history_shows_superuser_text.md)
-- [The stop of a whole host fails a long cursor, and writes beside a cut link (open)](host_stop_fails_long_cursor.md)
+- [The stop of a whole host failed a long cursor, open writers, and writes beside a cut link](host_stop_fails_long_cursor.md)
 - [An idle cluster does not rebuild its views after an accepted data loss](idle_view_stays_invalid_after_loss.md)
 - [A cursor kept the old setting of an immutable function](immutable_function_uses_outdated_setting.md)
 - [Counters revealed the rows behind an incremental view](incremental_view_prints_counters.md)
@@ -187,9 +201,12 @@ others, are the [known issues](../../README.md#known-issues).
 - [A damaged file was not repaired from a node that was being drained](intact_file_is_never_used.md)
 - [Other roles read and write the internal tables](internal_tables_unprotected.md)
 - [A copied server never started after its first recovery was interrupted](interrupted_recovery_of_a_copy.md)
+- [A changed setting is refused although the result does not depend on it (open)](irrelevant_setting_is_refused.md)
 - [A joint rollback lost commits while the informed node was down](joint_rollback.md)
 - [A control character hid valid JSON lines](json_control_character_drops_lines.md)
+- [Epoch seconds in JSON loaded as a date in the year 170000](json_epoch_seconds_become_date.md)
 - [A JSON export cut rows at the end of a message](json_export_splits_rows_in_messages.md)
+- [A JSON key of over 63 bytes loaded as NULL](json_key_beyond_identifier_length.md)
 - [A name in another case matched only in ASCII](json_key_in_non_ascii_case.md)
 - [JSON lines with mixed line ends were refused](json_mixed_line_ends_refused.md)
 - [A JSON number above 1.8e308 made its line invalid](json_number_beyond_double.md)
@@ -199,6 +216,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An UPDATE looked up a key that was evaluated too early](key_evaluated_before_statement_trigger.md)
 - [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
 - [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
+- [FOR KEY SHARE omitted a row that its transaction had changed after another one](key_share_omits_own_update.md)
 - [A distributed table cannot reference another role's unlogged heap table (open)](key_to_unlogged_table_of_another_role.md)
 - [A repeated command collided with the child processes of a killed one](killed_mppctl_leaves_starting_server.md)
 - [An old coordinator disk overwrote the standby's WAL](known_old_disk_overwrites_standby.md)
@@ -216,6 +234,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The last living replica was removed in favor of a destroyed machine](last_replica_removed.md)
 - [A late probe changed the avoided side of a partition](late_probe_changes_partition_side.md)
 - [A sorted LATERAL subquery loses its order](lateral_subquery_loses_order.md)
+- [A node that a shrink was removing could not be started with the edited file](leaving_node_is_not_restarted.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
 - [Restored nodes confirmed the original cluster's standby](leftover_standby_after_restore.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
@@ -230,6 +249,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A matched min or max ignored its collation](matched_extreme_ignores_collation.md)
 - [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
 - [A MERGE with a subquery in an action got 23505 for a chain of keys](merge_subquery_breaks_key_chain.md)
+- [The memory of merges grew with the number of threads](merge_threads_exceed_memory.md)
 - [mppctl took a directory without one of its files for a new cluster](missing_file_starts_new_cluster.md)
 - [A coordinator without its succession file committed alone](missing_succession_file_splits_coordinators.md)
 - [mode() counted each spelling of a citext value](mode_of_citext.md)
@@ -265,7 +285,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An open cursor let a session pass admission](open_cursor_bypasses_admission.md)
 - [Many cursors of one snapshot stopped all cleanup](open_cursors_stop_cleanup.md)
 - [Open transactions retained bases and filled the list of snapshots](open_transaction_retains_every_base.md)
-- [A change scan in an open transaction can read a renamed column (open)](open_transaction_scans_renamed_column.md)
+- [A change scan in an open transaction read a renamed column](open_transaction_scans_renamed_column.md)
 - [A subquery in the select list lost the order of a window or of UNION ALL](order_below_scalar_subquery.md)
 - [A fault before the commit callback advanced the replication origin](origin_advances_before_commit_callback.md)
 - [Another role's query of an incremental view reads the tables](other_role_reads_view_tables.md)
@@ -303,6 +323,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A past read had NULL in a later column of a domain](past_read_ignores_domain_default.md)
 - [A past read omitted a partition that was attached during its planning](past_read_omits_reattached_partition.md)
 - [A past read restored a revoked access](past_read_restores_revoked_access.md)
+- [Clients wait without a limit while all processes of the coordinator are paused (open)](paused_coordinator_blocks_clients.md)
 - [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
 - [A coordinator with one paused worker was never replaced](paused_worker_blocks_promotion.md)
 - [approx_percentile had no bound for subnormal values](percentile_of_subnormal_values.md)
@@ -315,15 +336,18 @@ others, are the [known issues](../../README.md#known-issues).
 - [Unreached PL/pgSQL statements ran calls and took locks](plpgsql_unreached_statement.md)
 - [A damaged block of `global/9883` or `global/9884` failed every backup](position_file_is_not_rewritten.md)
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
-- [ADD PRIMARY KEY reports a NULL before a duplicate (open)](primary_key_error_order.md)
+- [A standby of 0.3.0 was promoted under cluster version 7, and nothing served](previous_standby_is_promoted.md)
+- [ADD PRIMARY KEY reported a NULL before a duplicate](primary_key_error_order.md)
 - [A program that waits for all its children never ended](program_watchdog.md)
 - [A promoted standby could not start with a changed configuration](promoted_standby_rejects_settings.md)
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
 - [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
 - [A promotion brought back a data node's old address](promotion_reverts_node_address.md)
 - [A promotion during an upgrade leaves the extension at 0.3.0](promotion_skips_extension_update.md)
+- [A query of a copy or a view locks the partitions that it has pruned (open)](pruned_partition_stays_locked.md)
 - [Two UPDATE statements deadlocked if one pruned partitions at run time](pruned_partitions_deadlock.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
+- [A query that read one table's copy locked the pruned partitions of another](query_locks_pruned_partitions.md)
 - [A queued read failed when a one-node cluster grew](queued_read_fails_after_growth.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
 - [A random filter on one table runs for each joined row](random_filter_above_join.md)
@@ -344,11 +368,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [A file that the leader had removed counted as verified](removed_file_counts_as_verified.md)
 - [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A renewed snapshot missed a new partition](renewed_snapshot_misses_partition.md)
-- [A repeated SQL function computes its unused columns](repeated_function_evaluates_unused_column.md)
+- [A repeated `attach-standby` left databases with the extension of 0.3.0](repeated_attachment_skips_databases.md)
+- [A repeated SQL function computes its unused columns (open)](repeated_function_evaluates_unused_column.md)
 - [Two calls of a locking SQL function failed](repeated_locking_function.md)
 - [A repeated read returned rows outside its ORDER BY](repeated_read_breaks_order.md)
+- [A read that moved to fewer nodes failed with 54M02](repeated_read_exceeds_exchange_limit.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
-- [A recovery across a split can divide a round-robin table differently (open)](repeated_split_divides_differently.md)
+- [A recovery across a split divided a round-robin table differently](repeated_split_divides_differently.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
 - [A removed node that ran again displaced its successor](replaced_node_returns.md)
 - [INSERT ... SELECT stored rows twice](replanned_insert_duplicates_rows.md)
@@ -374,6 +400,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A restored node stayed drained](restore_keeps_drained_node.md)
 - [A restore lost a foreign key between unlogged tables](restore_loses_unlogged_foreign_key.md)
 - [After a restore, replicas that did not exist were shown as synchronized](restore_returns_before_usable.md)
+- [A restore with a subscription dropped the automatic snapshots](restore_with_subscription_drops_history.md)
 - [A restored file kept its marker of damage](restored_file_stays_unrepaired.md)
 - [A restored copy consumed the original's subscription](restored_subscription.md)
 - [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
@@ -405,7 +432,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The size functions reported one page in functions and defaults](size_functions_not_redirected.md)
 - [DO NOTHING waited for an UPDATE that a trigger had skipped](skipped_update_blocks_upsert.md)
 - [The snapshot of a new replication slot was not protected](slot_snapshot_too_old.md)
-- [The rows that wait for slow clients are in no budget](slow_clients_fill_memory.md)
+- [The rows that wait for slow clients were in no budget](slow_clients_fill_memory.md)
 - [One slow row occupied a node's only background evaluator](slow_row_blocks_queries.md)
 - [Slow string kernels blocked a node and ignored cancellation](slow_string_kernel.md)
 - [One task stopped the maintenance of all other objects](slow_view_stops_scheduler.md)
@@ -422,6 +449,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Two calls of a stable function in one PL/pgSQL expression can differ](stable_function_in_simple_expression.md)
 - [A stable function pruned partitions by another row than it filtered by](stable_function_prunes_other_partition.md)
 - [A stable function reordered the rows of a window](stable_function_reorders_window.md)
+- [A query in a STABLE function fails with 40001 after it waits for a rewrite (open)](stable_function_waits_for_rewrite.md)
 - [A stable function failed for a row that it did not read](stable_into_unreached_error.md)
 - [A lateral subquery with LIMIT lost its order in a stable function](stable_lateral_top_n.md)
 - [A stable function returned the least element instead of the first](stable_limit_set_function.md)
@@ -430,6 +458,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A stable function's aggregates and whole results differed between calls](stable_whole_result_order.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
+- [The differences of stalled queries made all other operators spill](stalled_differences_fill_memory.md)
 - [A stalled standby accepted a dropped or revoked role](stalled_standby_accepts_dropped_role.md)
 - [A stalled standby ignores a new cast between built-in types](stalled_standby_ignores_new_cast.md)
 - [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
@@ -445,13 +474,14 @@ others, are the [known issues](../../README.md#known-issues).
 - [mppctl start failed while the standby replaced the coordinator](start_during_promotion_fails.md)
 - [A start reported the refusal of a node's previous disk](start_reports_outdated_refusal.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
-- [A planned stop beside a cut link fails statements (open)](stop_beside_cut_link.md)
+- [A planned stop beside a cut link failed statements](stop_beside_cut_link.md)
 - [`mppctl stop --node` stopped the last copy of the replicated tables](stop_ignores_replicated_shard.md)
 - [mppctl took a missing answer for a safe one](stop_proceeds_without_its_check.md)
+- [A joint rollback to before a resize lost commits while the added or formerly drained node was down](stopped_node_of_later_resize.md)
 - [Autovacuum runs a function of a copy's column type as the superuser](storage_analysis_runs_as_superuser.md)
 - [Wrong rows of 0.3.0's views survive the upgrade](stored_view_rows_stay_wrong.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
-- [A subplan computed rows and columns that its reader excludes](subplan_computes_unused_column.md)
+- [A subplan computed rows and columns that its reader excludes (open)](subplan_computes_unused_column.md)
 - [The parts of a statement read different partitions](subplans_see_different_partitions.md)
 - [A subscription could not search a domain over an enum](subscription_enum_domain_index.md)
 - [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
@@ -465,13 +495,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [A committing session with a temporary table panicked when its postmaster died](temporary_schema_panics_at_exit.md)
 - [Temporary tables filled the list of snapshots for good](temporary_tables_fill_snapshot_list.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
-- [A timeout that an exception block handles fails the COMMIT (open)](timeout_in_exception_block_fails_commit.md)
+- [A timeout that an exception block handled failed the COMMIT](timeout_in_exception_block_fails_commit.md)
 - [A timeout in a savepoint failed the COMMIT](timeout_in_savepoint_fails_commit.md)
 - [Concurrent copies and splits starved each other of disk space](transfers_starve_each_other_of_space.md)
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
 - [One TRUNCATE of partitions of two sources invalidated a view](truncation_of_two_sources_invalidates_view.md)
-- [A two-phase subscription stalled at its first prepared transaction](two_phase_subscription_stalls.md)
+- [A two-phase subscription stalled at its first prepared transaction (open)](two_phase_subscription_stalls.md)
 - [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
@@ -481,6 +511,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A function's elements were interleaved between tied rows](unnest_order_tied_rows.md)
 - [Identical statements deadlocked](unordered_row_locks.md)
 - [A window without keys interleaved its runs](unordered_window_many_runs.md)
+- [A chain of keys that cannot be predicted gets 23505 (open)](unpredictable_key_chain.md)
 - [An unreached function failed if none of its columns was read](unreached_source_without_columns.md)
 - [A function ran although the query did not reach it](unreached_volatile_function.md)
 - [A query on the standby blocked its promotion after a restart of the dispatcher](unreplayed_epoch_blocks_promotion.md)
@@ -517,12 +548,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [A view omitted the rows of a clone from its own transaction](view_omits_rows_of_new_clone.md)
 - [mpp.tables lists {NULL} as the placement of an incremental view](view_placement_is_null.md)
 - [Idle view schedulers kept a subscription from starting](view_schedulers_starve_subscription.md)
+- [A statement with a volatile condition can leave the lock order (open)](volatile_condition_lock_order.md)
 - [A volatile default argument was ignored](volatile_default_argument_is_not_analyzed.md)
 - [Volatile functions ran ahead of their rows](volatile_function_in_join.md)
 - [An UPDATE with a join and a volatile condition took quadratic time](volatile_join_compares_all_pairs.md)
 - [A volatile UPDATE deadlocked with a plain one](volatile_update_deadlocks.md)
-- [A partition's removal that waits for a reader deadlocks because of a view (open)](waiting_partition_removal_deadlocks.md)
-- [Some statements fail with 40001 after they wait for a rewrite (open)](waiting_utility_query_fails.md)
+- [A partition's removal that waited for a reader deadlocked because of a view](waiting_partition_removal_deadlocks.md)
+- [Some statements failed with 40001 after they waited for a rewrite](waiting_utility_query_fails.md)
 - [Lost status links used up the WAL senders](wal_senders_exhausted.md)
 - [A healthy coordinator stopped as an old copy](wal_switch_stops_coordinator.md)
 - [A whole-row unique index accepted duplicates](whole_row_unique_index.md)
