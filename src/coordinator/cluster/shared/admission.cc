@@ -391,6 +391,8 @@ void await_bulk_change_turn() {
   leave_queue();
   const AdmissionGrant grant(
       {.cost = kCostPerChangedRow * static_cast<double>(row_count), .follows_bulk_change = true});
+  // The change itself requests its memory.
+  leave_queue();
 }
 
 NodeWaitScope::NodeWaitScope() {
