@@ -10,9 +10,11 @@
   `NOT VALID`. The index check must evaluate the function in the session. For a role that may not read all rows, it refuses
   if the role has a domain or a cast, and omits the messages of errors, which showed the values through an enum or a row type.
 - **Remainder:** The independent test of that fix found `set_role_bypasses_index_guard`: only the objects of the current role counted
-  as untrusted, so `SET ROLE` or a second role bypassed the check. Now all owners who may not read the rows do, except those of the
-  index's own functions. An unrelated role's domain is refused only if it has a trusted type's name or was altered during the
-  session, since any domain in the database would otherwise block these writes.
+  as untrusted, so `SET ROLE` bypassed the check. Those of the session's login and outer roles now do too.
+- **Regression:** `unrelated_object_breaks_checked_index`: removing a shared schema such as `public` from the path changed the keys of
+  the existing rows, so a duplicate was committed. Release 0.3.0 does that for the writer's own objects. A schema with a trusted object now
+  stays in the path, and an untrusted function or operator in it raises 42501 (`tests/clients/test_index_check_paths.py`).
+- **Open:** [second_role_receives_hidden_rows](second_role_receives_hidden_rows.md).
 - **Remainder:** `debug_print_plan_shows_hidden_rows`, from the same test: the custom plans of an index's function showed each existing
   value to the client. The check now sets `client_min_messages` to `error` (`tests/clients/test_index_check_messages.py`).
 - **Rejected:** Refusing the caller's functions in the executor's hook. The hook runs when an expression is prepared, which PL/pgSQL

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "coordinator/access/index/trusted_search_path.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/write/transaction_writes.h"
@@ -13,12 +14,10 @@
 
 extern "C" {
 #include "access/genam.h"
-#include "access/htup_details.h"
 #include "access/sysattr.h"
 #include "access/tableam.h"
 #include "access/xact.h"
 #include "catalog/index.h"
-#include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "optimizer/paths.h"
@@ -157,22 +156,13 @@ QueryDesc* start_row_search(Relation table, Expr* filter, Snapshot snapshot) {
   return search;
 }
 
-List* list_function_owners(Relation index) {
-  List* owner_oids = NIL;
-  const auto add_owner = [&](Oid function_oid) {
-    if (function_oid < FirstNormalObjectId) return;
-    call_postgres([&] {
-      HeapTuple tuple = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid));
-      owner_oids = lappend_oid(owner_oids, as<FormData_pg_proc>(GETSTRUCT(tuple))->proowner);
-    });
-  };
-  for (const int number : {Anum_pg_index_indexprs, Anum_pg_index_indpred}) {
-    visit_descendants(call_postgres([&] {
-                        return read_index_definition(index, static_cast<AttrNumber>(number));
-                      }),
-                      [&](Node* node, Index) { visit_node_functions(node, add_owner); });
-  }
-  return owner_oids;
+bool has_user_function(Relation index) {
+  return std::ranges::any_of(
+      std::array{Anum_pg_index_indexprs, Anum_pg_index_indpred}, [&](AttrNumber number) {
+        return analyze_expression(
+                   call_postgres([&] { return read_index_definition(index, number); }))
+            .is_user_defined;
+      });
 }
 
 // Adds rows of the table to a ConflictIndex, and throws for one that has a conflict.
@@ -181,7 +171,7 @@ class RowLoader {
   // The row with `skipped_locator` is not added.
   RowLoader(Relation table, Relation index, ConflictIndex& rows, DuplicateKeyAction action,
             int64_t skipped_locator = 0)
-      : search_path_(table, list_function_owners(index)),
+      : search_path_(table, has_user_function(index)),
         table_(table),
         index_(index),
         rows_(rows),

@@ -4,7 +4,6 @@
 #include <span>
 
 #include "coordinator/catalog/row_visibility.h"
-#include "coordinator/query/analysis/user_code_check.h"
 #include "coordinator/query/evaluation_error.h"
 
 extern "C" {
@@ -29,53 +28,31 @@ extern "C" {
 namespace mpp {
 namespace {
 
-enum class Trust : uint8_t {
-  // The owner may read all rows, or gets their values through a function of the index anyway.
-  kTrusted,
-  // The session can use the owner's objects, but cannot change them.
-  kForeign,
-  kControlled,
-};
+bool may_read_table(Oid role_oid, Relation table) {
+  return has_privs_of_role(role_oid, table->rd_rel->relowner) ||
+         (pg_class_aclcheck(table->rd_id, role_oid, ACL_SELECT) == ACLCHECK_OK &&
+          (!table->rd_rel->relrowsecurity || has_bypassrls_privilege(role_oid)));
+}
 
-struct TrustRules {
-  [[nodiscard]] bool may_read_table(Oid role_oid) const {
-    return has_privs_of_role(role_oid, table->rd_rel->relowner) ||
-           (pg_class_aclcheck(table->rd_id, role_oid, ACL_SELECT) == ACLCHECK_OK &&
-            (!table->rd_rel->relrowsecurity || has_bypassrls_privilege(role_oid)));
+// Returns whether the session controls the objects of `owner_oid`, who may not read the table. It
+// may have changed its role, or be in a SECURITY DEFINER function.
+bool is_untrusted_owner(Oid owner_oid, Relation table) {
+  for (const Oid role_oid : {GetUserId(), GetOuterUserId(), GetSessionUserId()}) {
+    if (is_member_of_role(role_oid, owner_oid) && !may_read_table(role_oid, table))
+      return !may_read_table(owner_oid, table);
   }
+  return false;
+}
 
-  [[nodiscard]] Trust get_trust(Oid owner_oid) const {
-    if (may_read_table(owner_oid)) return Trust::kTrusted;
-    // The session may have changed its role, or be in a SECURITY DEFINER function.
-    for (const Oid role_oid : {GetUserId(), GetOuterUserId(), GetSessionUserId()}) {
-      if (is_member_of_role(role_oid, owner_oid) && !may_read_table(role_oid))
-        return Trust::kControlled;
-    }
-    return list_member_oid(function_owner_oids, owner_oid) ? Trust::kTrusted : Trust::kForeign;
-  }
-
-  Relation table;
-  // Of the user-defined functions that the index calls.
-  const List* function_owner_oids;
-};
-
-// Returns whether `function` could take the place of one that the session does not control.
-bool may_shadow_function(const FormData_pg_proc& function, const TrustRules& rules) {
+bool has_name_of_trusted_function(const FormData_pg_proc& function, Relation table) {
   CatCList* list = SearchSysCacheList1(PROCNAMEARGSNSP, NameGetDatum(&function.proname));
   const bool has_name =
       std::ranges::any_of(std::span(list->members, list->n_members), [&](CatCTup* member) {
-        const Oid owner_oid = reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->proowner;
-        return owner_oid != function.proowner && rules.get_trust(owner_oid) != Trust::kControlled;
+        return !is_untrusted_owner(
+            reinterpret_cast<Form_pg_proc>(GETSTRUCT(&member->tuple))->proowner, table);
       });
   ReleaseCatCacheList(list);
   return has_name;
-}
-
-// Returns whether a function of this session may have found the type under another name.
-bool may_be_renamed(Oid type_oid) {
-  HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type_oid));
-  return tuple != nullptr && (tuple->t_data->t_infomask & HEAP_UPDATED) != 0 &&
-         !TransactionIdPrecedes(HeapTupleHeaderGetXmin(tuple->t_data), get_first_call_xmin());
 }
 
 // Visits the rows of the objects that initdb did not create. The first column of each index is the
@@ -121,60 +98,84 @@ void refuse_types_with_code(List* types, Relation table) {
   }
 }
 
-List* list_trusted_schemas(const TrustRules& rules) {
+// An untrusted object that could take the place of a trusted one.
+struct ShadowingObject {
+  Oid schema_oid;
+  // Null for a type, whose code refuse_types_with_code() covers.
+  const char* code_name;
+};
+
+// The existing keys were computed with the trusted objects. A schema that has one must stay in the
+// path, because a name would otherwise resolve differently, and a duplicate could be missed.
+List* list_trusted_schemas(Relation table, bool has_user_function) {
   List* schema_oids = fetch_search_path(true);
-  const auto remove_schema = [&](Oid oid) { schema_oids = list_delete_oid(schema_oids, oid); };
-  const auto is_trusted = [&](Oid owner_oid) {
-    return rules.get_trust(owner_oid) == Trust::kTrusted;
+  if (!has_user_function) return schema_oids;
+  List* needed_schema_oids = NIL;
+  List* objects = NIL;
+  const auto is_untrusted = [&](Oid owner_oid, Oid schema_oid) {
+    if (is_untrusted_owner(owner_oid, table)) return true;
+    needed_schema_oids = list_append_unique_oid(needed_schema_oids, schema_oid);
+    return false;
+  };
+  const auto add_object = [&](Oid schema_oid, const char* code_name) {
+    auto* object = palloc_object(ShadowingObject);
+    *object = {schema_oid, code_name};
+    objects = lappend(objects, object);
   };
   visit_user_objects<FormData_pg_proc>(ProcedureRelationId, ProcedureOidIndexId, [&](auto& row) {
-    if (!is_trusted(row.proowner) && may_shadow_function(row, rules))
-      remove_schema(row.pronamespace);
+    if (is_untrusted(row.proowner, row.pronamespace) && has_name_of_trusted_function(row, table))
+      add_object(row.pronamespace, psprintf("function \"%s\"", NameStr(row.proname)));
   });
   visit_user_objects<FormData_pg_operator>(OperatorRelationId, OperatorOidIndexId, [&](auto& row) {
-    if (!is_trusted(row.oprowner)) remove_schema(row.oprnamespace);
+    if (is_untrusted(row.oprowner, row.oprnamespace))
+      add_object(row.oprnamespace, psprintf("operator \"%s\"", NameStr(row.oprname)));
   });
   // A domain's constraints and a cast's function receive the values that are converted to a type.
   List* trusted_names = NIL;
-  List* foreign_names = NIL;
   List* untrusted_types = NIL;
   visit_user_objects<FormData_pg_type>(TypeRelationId, TypeOidIndexId, [&](auto& row) {
     if (IsTrueArrayType(&row) || isOtherTempNamespace(row.typnamespace)) return;
-    const Trust trust = rules.get_trust(row.typowner);
-    if (trust != Trust::kTrusted)
+    if (is_untrusted(row.typowner, row.typnamespace)) {
       untrusted_types = lappend(untrusted_types, memcpy(palloc(sizeof row), &row, sizeof row));
-    if (trust != Trust::kControlled && row.typrelid == InvalidOid) {
-      List*& names = trust == Trust::kTrusted ? trusted_names : foreign_names;
-      names = lappend(names, makeString(pstrdup(NameStr(row.typname))));
+    } else if (row.typrelid == InvalidOid) {
+      trusted_names = lappend(trusted_names, makeString(pstrdup(NameStr(row.typname))));
     }
   });
-  List* reachable_types = NIL;
   foreach_ptr(FormData_pg_type, type, untrusted_types) {
-    const bool is_controlled = rules.get_trust(type->typowner) == Trust::kControlled;
-    const String* name = makeString(NameStr(type->typname));
-    const bool has_shadowing_name =
-        list_member(trusted_names, name) || (is_controlled && list_member(foreign_names, name)) ||
-        SearchSysCacheExists2(TYPENAMENSP, NameGetDatum(&type->typname), PG_CATALOG_NAMESPACE);
-    if (has_shadowing_name) {
-      if (isTempNamespace(type->typnamespace)) refuse_temporary_type(*type, rules.table);
-      remove_schema(type->typnamespace);
-    }
-    if (rules.function_owner_oids != NIL &&
-        (is_controlled || has_shadowing_name || may_be_renamed(type->oid))) {
-      reachable_types = lappend(reachable_types, type);
+    if (list_member(trusted_names, makeString(NameStr(type->typname))) ||
+        SearchSysCacheExists2(TYPENAMENSP, NameGetDatum(&type->typname), PG_CATALOG_NAMESPACE)) {
+      if (isTempNamespace(type->typnamespace)) refuse_temporary_type(*type, table);
+      add_object(type->typnamespace, nullptr);
     }
   }
-  if (reachable_types != NIL) refuse_types_with_code(reachable_types, rules.table);
+  if (untrusted_types != NIL) refuse_types_with_code(untrusted_types, table);
+  foreach_ptr(ShadowingObject, object, objects) {
+    // Functions and operators are never looked up in the temporary schema.
+    if (!list_member_oid(schema_oids, object->schema_oid) || isTempNamespace(object->schema_oid))
+      continue;
+    if (!list_member_oid(needed_schema_oids, object->schema_oid)) {
+      schema_oids = list_delete_oid(schema_oids, object->schema_oid);
+    } else if (object->code_name != nullptr) {
+      ereport(
+          ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+          errmsg(
+              "cannot check the indexes of table \"%s\" while untrusted %s exists in schema \"%s\"",
+              RelationGetRelationName(table), object->code_name,
+              get_namespace_name(object->schema_oid)),
+          errdetail("A function of an index could call it, and its owner may not read all rows."),
+          errhint("Move it to a schema of its own, or give it to the table's owner."));
+    }
+  }
   return schema_oids;
 }
 
 }  // namespace
 
-TrustedSearchPath::TrustedSearchPath(Relation table, const List* function_owner_oids) {
+TrustedSearchPath::TrustedSearchPath(Relation table, bool has_user_function) {
   call_postgres([&] {
     if (can_read_all_rows(RelationGetRelid(table))) return;
     StringInfo path = makeStringInfo();
-    foreach_oid(schema_oid, list_trusted_schemas({table, function_owner_oids})) {
+    foreach_oid(schema_oid, list_trusted_schemas(table, has_user_function)) {
       if (isTempNamespace(schema_oid)) continue;
       appendStringInfo(path, "%s, ", quote_identifier(get_namespace_name(schema_oid)));
     }

@@ -5,18 +5,11 @@
 
 extern "C" {
 #include "utils/lsyscache.h"
-#include "utils/snapmgr.h"
 }
 
 namespace mpp {
 
-TransactionId get_first_call_xmin() {
-  static const TransactionId xmin = TransactionXmin;
-  return xmin;
-}
-
 void check_user_code(Oid function_oid) {
-  get_first_call_xmin();
   if (!is_user_code_refused()) return;
   if (!call_cpp([&] { return is_user_code(analyze_function(function_oid)); })) return;
   ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),

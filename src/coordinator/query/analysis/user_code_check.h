@@ -13,7 +13,4 @@ inline bool is_user_code(const FunctionProperties& code) {
 // includes the simplification of a constant expression. C-style code.
 void check_user_code(Oid function_oid);
 
-// Each transaction before this one had ended when the session prepared its first call.
-TransactionId get_first_call_xmin();
-
 }  // namespace mpp
