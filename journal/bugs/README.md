@@ -216,6 +216,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An UPDATE looked up a key that was evaluated too early](key_evaluated_before_statement_trigger.md)
 - [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
 - [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
+- [FOR KEY SHARE misses a key that was changed and restored (open)](key_share_misses_restored_key.md)
 - [FOR KEY SHARE omitted a row that its transaction had changed after another one](key_share_omits_own_update.md)
 - [A distributed table cannot reference another role's unlogged heap table (open)](key_to_unlogged_table_of_another_role.md)
 - [A repeated command collided with the child processes of a killed one](killed_mppctl_leaves_starting_server.md)
@@ -422,6 +423,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
 - [A scalar subquery with two rows had no error below a LIMIT](scalar_subquery_second_row.md)
 - [The view scheduler runs a role's function as the superuser](scheduler_runs_partition_key_as_superuser.md)
+- [A second role's code can receive the hidden rows of an index check (open)](second_role_receives_hidden_rows.md)
 - [A seed does not determine the random values](seeded_random_values.md)
 - [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
 - [--set was lost at the next start --config](set_option_lost_with_config.md)

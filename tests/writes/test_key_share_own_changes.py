@@ -23,3 +23,33 @@ def test_key_share_after_an_own_change(connect, connect_reference, change, assig
         reader.execute("ROLLBACK")
     expected, actual = results
     assert actual == expected
+
+
+@pytest.mark.parametrize(
+    "restoration",
+    [
+        "amount = 1",
+        pytest.param(
+            "amount = 1, code = 2",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only the first and last keys are compared",
+            ),
+        ),
+    ],
+)
+def test_key_share_after_two_concurrent_updates(connect, connect_reference, restoration):
+    results = []
+    for open_connection in (connect_reference, connect):
+        reader = open_connection()
+        reader.execute(
+            "CREATE TABLE items (id int PRIMARY KEY, amount int, code int, UNIQUE (id, code));"
+            "INSERT INTO items VALUES (2, 0, 2)"
+        )
+        reader.execute("BEGIN; DECLARE locked_items CURSOR FOR TABLE items FOR KEY SHARE")
+        open_connection().execute(f"UPDATE items SET code = -2; UPDATE items SET {restoration}")
+        results.append(reader.execute("FETCH ALL FROM locked_items").fetchall())
+        reader.execute("ROLLBACK")
+    expected, actual = results
+    assert actual == expected
