@@ -226,6 +226,17 @@ def test_upgrade_refuses_another_node_count(tmp_path, node_count):
 
 
 @pytest.mark.previous_release
+def test_monitoring_works_after_an_upgrade_has_failed_in_another_database(upgraded):
+    start_previous_release(upgraded)
+    upgraded.execute("CREATE DATABASE monitoring")
+    upgraded.connect(dbname="monitoring").execute("CREATE VIEW states AS TABLE mpp.nodes")
+    run_previous_mppctl(upgraded, "stop")
+    with pytest.raises(RuntimeError, match="cannot drop view"):
+        upgraded.start()
+    wait_until(lambda: upgraded.fetch_value("SELECT bool_and(state = 'up') FROM mpp.nodes"))
+
+
+@pytest.mark.previous_release
 def test_unfinished_upgrade_is_not_backed_up(upgraded, tmp_path):
     start_previous_release(upgraded)
     store_tables(upgraded)

@@ -278,8 +278,9 @@ void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool m
                      const std::function<void(Connection&)>& visit) {
   for (const auto& row :
        connect_to_node(config, node)
-           .execute_statement("SELECT datname, datallowconn FROM pg_database WHERE datname <> "
-                              "'template0' AND datconnlimit <> -2 ORDER BY datname = 'postgres'")) {
+           .execute_statement(
+               "SELECT datname, datallowconn FROM pg_database WHERE datname <> "
+               "'template0' AND datconnlimit <> -2 ORDER BY datname <> 'postgres'")) {
     if (may_skip && row[1] == "f") {
       fmt::print(stderr,
                  "Database \"{}\" allows no connections; once it does, run ALTER EXTENSION pg_mpp "
@@ -356,9 +357,13 @@ void install_extension(const Server& server, const ClusterConfig& config,
 
 void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& node,
                                  Clock::time_point deadline) {
+  // The caller takes the extension of "postgres" for that of all databases.
   visit_databases(config, node, true, [&](Connection& connection) {
-    update_extension(connection, deadline, "SELECT");
+    if (connection.fetch_value("SELECT pg_catalog.current_database()") != "postgres")
+      update_extension(connection, deadline, "SELECT");
   });
+  Connection connection = connect_to_node(config, node);
+  update_extension(connection, deadline, "SELECT");
 }
 
 void make_referenced_tables_logged(const ClusterConfig& config, const Server& server,

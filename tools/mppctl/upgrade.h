@@ -13,7 +13,7 @@ namespace mppctl {
 
 // Calls `visit` with a session in each database that has the extension. Throws for a database that
 // allows no connections, unless `may_skip` is set.
-// The database "postgres" is the last, so an update is complete once its extension is current.
+// The database "postgres" is the first, so that monitoring works after a failure in another one.
 void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool may_skip,
                      const std::function<void(Connection&)>& visit);
 
