@@ -20,7 +20,9 @@
   | Compare each row as if it were in block 0 | Every walk would be complete, but a row would pass `ctid < '(1,0)'` and show a higher ctid |
   | Refuse every closed range | Clients that leave the last range open have all rows today |
 
+- **Regression:** Inlining no such function made it raise the errors of excluded rows, also on heap tables (`test_ctid_function_inlining.py`).
+  The guard now traces its body, and lets PostgreSQL inline it if no bound needs a check.
 - **Remains:** [What no statement shows](ctid_tested_outside_statement.md).
 - **Test:** `tests/queries/test_ctids.py`.
 - **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's
-  function of it, is refused even if it would be complete. A SQL set function that mentions `ctid`, has a `tid` parameter or result column, or casts to `tid` is not inlined.
+  function of it, is refused even if it would be complete. A SQL set function that mentions `ctid`, has a `tid` parameter or result column, or casts to `tid` is not inlined if the statement needs a check.

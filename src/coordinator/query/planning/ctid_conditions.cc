@@ -3,6 +3,7 @@
 #include <absl/base/no_destructor.h>
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -77,6 +78,12 @@ struct Scope {
 
 // Lets PostgreSQL inline a function for the analysis alone.
 bool is_reading_body = false;
+
+// The functions of the last guarded statement, if neither it nor their bodies needed a check.
+absl::flat_hash_set<Oid>& get_inlinable_function_oids() {
+  static absl::NoDestructor<absl::flat_hash_set<Oid>> function_oids;
+  return *function_oids;
+}
 
 // Returns the call if `node` is a range table entry of a function that may_read_ctid().
 const FuncExpr* find_ctid_function(Node* node) {
@@ -241,6 +248,11 @@ class ConditionGuard {
     return lineages_[node] = lineage;
   }
 
+  // Returns the functions whose bodies were traced, or none if a bound has been given a check.
+  [[nodiscard]] absl::flat_hash_set<Oid> list_inlinable_functions() const {
+    return has_bound_check_ ? absl::flat_hash_set<Oid>() : traced_function_oids_;
+  }
+
  private:
   Lineage trace_node(Node* node, const Scope& scope, bool is_filter) {
     switch (nodeTag(node)) {
@@ -262,6 +274,14 @@ class ConditionGuard {
         const Lineage value = trace(as<TargetEntry>(node)->expr, scope);
         return as<TargetEntry>(node)->resjunk ? Lineage() : value;
       }
+      case T_RangeTblEntry:
+        if (Query* body = find_body(as<RangeTblEntry>(node))) {
+          const auto* function =
+              linitial_node(RangeTblFunction, as<RangeTblEntry>(node)->functions);
+          traced_function_oids_.insert(as<FuncExpr>(function->funcexpr)->funcid);
+          trace(body, scope);
+        }
+        return trace_operation(node, scope, is_filter);
       case T_SubLink:
         return trace_sublink(*as<SubLink>(node), scope);
       case T_SubscriptingRef:
@@ -445,6 +465,7 @@ class ConditionGuard {
         call_postgres([&] { return make_bound_check(bound, is_inclusive, table_oids); });
     if (check == nullptr) return value.convert(Form::kUnknown);
     lfirst(cell) = check;
+    has_bound_check_ = true;
     return {};
   }
 
@@ -490,6 +511,8 @@ class ConditionGuard {
 
   absl::flat_hash_map<RangeTblEntry*, Query*> bodies_;
   absl::flat_hash_map<Node*, Lineage> lineages_;
+  absl::flat_hash_set<Oid> traced_function_oids_;
+  bool has_bound_check_ = false;
 };
 
 }  // namespace
@@ -499,12 +522,18 @@ void guard_ctid_conditions(Query* statement) {
     const auto is_source = [](Node* node, Index) {
       return is_ctid_column(node) || find_ctid_function(node) != nullptr;
     };
-    if (has_descendant(statement, is_source)) ConditionGuard().trace(statement, {nullptr, nullptr});
+    get_inlinable_function_oids().clear();
+    if (!has_descendant(statement, is_source)) return;
+    ConditionGuard guard;
+    guard.trace(statement, {nullptr, nullptr});
+    get_inlinable_function_oids() = guard.list_inlinable_functions();
   });
 }
 
 bool may_read_ctid(Oid function_oid) {
-  if (function_oid < FirstNormalObjectId || is_reading_body) return false;
+  if (function_oid < FirstNormalObjectId || is_reading_body ||
+      get_inlinable_function_oids().contains(function_oid))
+    return false;
   HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
   if (!HeapTupleIsValid(tuple)) return false;
   const auto* function = as<FormData_pg_proc>(GETSTRUCT(tuple));
