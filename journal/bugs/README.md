@@ -370,6 +370,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A renewed snapshot missed a new partition](renewed_snapshot_misses_partition.md)
 - [A repeated `attach-standby` left databases with the extension of 0.3.0](repeated_attachment_skips_databases.md)
+- [A cursor that moved to other nodes returned numeric rows twice](repeated_cursor_duplicates_numeric_rows.md)
 - [A repeated SQL function computes its unused columns (open)](repeated_function_evaluates_unused_column.md)
 - [Two calls of a locking SQL function failed](repeated_locking_function.md)
 - [A repeated read returned rows outside its ORDER BY](repeated_read_breaks_order.md)

@@ -52,10 +52,13 @@ bool has_copy_scan(const PlanNode& node) {
          std::ranges::any_of(node.children, has_copy_scan);
 }
 
-// Even a stable function can give another result in a later statement.
-bool is_volatile_or_postgres_call(const Expression& expression) {
+// Even a stable function can give another result in a later statement, and the math library of
+// another node in its last bits.
+bool may_vary_between_attempts(const Expression& expression) {
   return has_subexpression(expression, [](const Expression& node) {
-    return node.is_volatile || node.kind == ExpressionKind::kPostgresCall;
+    const bool is_float = node.type.id == TypeId::kFloat32 || node.type.id == TypeId::kFloat64;
+    return node.is_volatile || node.kind == ExpressionKind::kPostgresCall ||
+           (is_float && node.kind == ExpressionKind::kFunction);
   });
 }
 
@@ -233,7 +236,7 @@ class RetryingQuery final : public DistributedQuery {
         transaction_(std::move(transaction)),
         is_analyzed_(is_analyzed),
         has_arbitrary_rows_(has_arbitrary_rows),
-        is_deterministic_(has_fixed_rows(plan_->root, is_volatile_or_postgres_call)),
+        is_deterministic_(has_fixed_rows(plan_->root, may_vary_between_attempts)),
         grant_(make_admission_request(*plan_)),
         sources_(std::move(external_sources), get_session_memory_limit_bytes()),
         returned_rows_(retry_.has_spare_replicas()

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "common/decimal.h"
 #include "common/error.h"
 #include "common/hash.h"
 
@@ -44,10 +45,20 @@ std::vector<ReturnedRows::Fingerprint> ReturnedRows::compute_fingerprints(const 
         XXH128_hash_t bits{};
         // Tells NULL from zero, and 1.0 from 1.00.
         uint64_t tag = 1;
+        const auto set_digits = [&](Int128 digits, int scale) {
+          bits = {static_cast<uint64_t>(digits), static_cast<uint64_t>(digits >> 64)};
+          tag = 3 + scale;
+        };
         if (flat.nulls && flat.nulls[row] != 0) {
           tag = 2;
         } else if constexpr (std::is_same_v<T, std::string_view>) {
-          bits = XXH3_128bits(value.data(), value.size());
+          // A numeric is text whenever another row of its vector needs that.
+          if (const auto decimal =
+                  flat.type_id == TypeId::kNumeric ? parse_decimal(value) : std::nullopt) {
+            set_digits(decimal->unscaled, decimal->scale);
+          } else {
+            bits = XXH3_128bits(value.data(), value.size());
+          }
         } else if constexpr (std::is_same_v<T, double>) {
           bits.low64 = std::bit_cast<uint64_t>(value);
         } else {
@@ -55,8 +66,7 @@ std::vector<ReturnedRows::Fingerprint> ReturnedRows::compute_fingerprints(const 
           const int display_scale = flat.display_scales ? flat.display_scales[row] : flat.scale;
           Int128 digits = value;
           for (int scale = flat.scale; scale > display_scale; --scale) digits /= 10;
-          bits = {static_cast<uint64_t>(digits), static_cast<uint64_t>(digits >> 64)};
-          tag = 3 + display_scale;
+          set_digits(digits, display_scale);
         }
         auto& [first, second] = fingerprints[row];
         first = hash_integer(first ^ bits.low64) + tag;
