@@ -21,7 +21,8 @@
   | Refuse every closed range | Clients that leave the last range open have all rows today |
 
 - **Regression:** Inlining no such function made it raise the errors of excluded rows, also on heap tables (`test_ctid_function_inlining.py`).
-  The guard now traces its body, and lets PostgreSQL inline it if no bound needs a check.
+  The guard now traces its body, and lets PostgreSQL inline it if no bound needs a check and the statement has no other set function of a user,
+  which could call it with another bound (`test_ctid_function_calls.py`).
 - **Remains:** [What no statement shows](ctid_tested_outside_statement.md).
 - **Test:** `tests/queries/test_ctids.py`.
 - **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's

@@ -159,9 +159,11 @@ QueryDesc* start_row_search(Relation table, Expr* filter, Snapshot snapshot) {
 bool has_user_function(Relation index) {
   return std::ranges::any_of(
       std::array{Anum_pg_index_indexprs, Anum_pg_index_indpred}, [&](AttrNumber number) {
-        return analyze_expression(
-                   call_postgres([&] { return read_index_definition(index, number); }))
-            .is_user_defined;
+        auto* definition = call_postgres([&] { return read_index_definition(index, number); });
+        // The constraints of a domain can call one.
+        return analyze_expression(definition).is_user_defined ||
+               has_descendant(definition,
+                              [](Node* node, Index) { return IsA(node, CoerceToDomain); });
       });
 }
 

@@ -109,7 +109,6 @@ struct ShadowingObject {
 // path, because a name would otherwise resolve differently, and a duplicate could be missed.
 List* list_trusted_schemas(Relation table, bool has_user_function) {
   List* schema_oids = fetch_search_path(true);
-  if (!has_user_function) return schema_oids;
   List* needed_schema_oids = NIL;
   List* objects = NIL;
   const auto is_untrusted = [&](Oid owner_oid, Oid schema_oid) {
@@ -144,16 +143,18 @@ List* list_trusted_schemas(Relation table, bool has_user_function) {
   foreach_ptr(FormData_pg_type, type, untrusted_types) {
     if (list_member(trusted_names, makeString(NameStr(type->typname))) ||
         SearchSysCacheExists2(TYPENAMENSP, NameGetDatum(&type->typname), PG_CATALOG_NAMESPACE)) {
-      if (isTempNamespace(type->typnamespace)) refuse_temporary_type(*type, table);
+      if (has_user_function && isTempNamespace(type->typnamespace))
+        refuse_temporary_type(*type, table);
       add_object(type->typnamespace, nullptr);
     }
   }
-  if (untrusted_types != NIL) refuse_types_with_code(untrusted_types, table);
+  if (has_user_function && untrusted_types != NIL) refuse_types_with_code(untrusted_types, table);
   foreach_ptr(ShadowingObject, object, objects) {
     // Functions and operators are never looked up in the temporary schema.
     if (!list_member_oid(schema_oids, object->schema_oid) || isTempNamespace(object->schema_oid))
       continue;
-    if (!list_member_oid(needed_schema_oids, object->schema_oid)) {
+    // Without a user's function, only the support code of an operator class looks up names.
+    if (!has_user_function || !list_member_oid(needed_schema_oids, object->schema_oid)) {
       schema_oids = list_delete_oid(schema_oids, object->schema_oid);
     } else if (object->code_name != nullptr) {
       ereport(

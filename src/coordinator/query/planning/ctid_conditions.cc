@@ -1,4 +1,5 @@
 #include "coordinator/query/planning/ctid_conditions.h"
+#include "coordinator/query/analysis/function_properties.h"
 
 #include <absl/base/no_destructor.h>
 #include <absl/cleanup/cleanup.h>
@@ -248,9 +249,9 @@ class ConditionGuard {
     return lineages_[node] = lineage;
   }
 
-  // Returns the functions whose bodies were traced, or none if a bound has been given a check.
+  // Returns the functions whose bodies were traced, or none if a bound may need a check.
   [[nodiscard]] absl::flat_hash_set<Oid> list_inlinable_functions() const {
-    return has_bound_check_ ? absl::flat_hash_set<Oid>() : traced_function_oids_;
+    return may_need_check_ ? absl::flat_hash_set<Oid>() : traced_function_oids_;
   }
 
  private:
@@ -280,6 +281,9 @@ class ConditionGuard {
               linitial_node(RangeTblFunction, as<RangeTblEntry>(node)->functions);
           traced_function_oids_.insert(as<FuncExpr>(function->funcexpr)->funcid);
           trace(body, scope);
+        } else if (as<RangeTblEntry>(node)->rtekind == RTE_FUNCTION) {
+          // Its body may pass another bound to a traced function.
+          may_need_check_ |= analyze_expression(as<RangeTblEntry>(node)->functions).is_user_defined;
         }
         return trace_operation(node, scope, is_filter);
       case T_SubLink:
@@ -465,7 +469,7 @@ class ConditionGuard {
         call_postgres([&] { return make_bound_check(bound, is_inclusive, table_oids); });
     if (check == nullptr) return value.convert(Form::kUnknown);
     lfirst(cell) = check;
-    has_bound_check_ = true;
+    may_need_check_ = true;
     return {};
   }
 
@@ -512,7 +516,7 @@ class ConditionGuard {
   absl::flat_hash_map<RangeTblEntry*, Query*> bodies_;
   absl::flat_hash_map<Node*, Lineage> lineages_;
   absl::flat_hash_set<Oid> traced_function_oids_;
-  bool has_bound_check_ = false;
+  bool may_need_check_ = false;
 };
 
 }  // namespace
