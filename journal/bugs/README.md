@@ -83,6 +83,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [mppctl misjudged the servers after an unusual promotion](crash_during_promotion.md)
 - [A password file stayed readable](credential_files_stay_readable.md)
 - [A cross join reversed the rows of VALUES](cross_join_order_in_do_nothing.md)
+- [A set function with a ctid raises the errors of excluded rows beside another function (open)](ctid_function_beside_user_function.md)
 - [The ctid of a row was refused as a bound](ctid_of_row_refused_as_bound.md)
 - [An extraction by ranges of ctid blocks missed most rows](ctid_ranges_miss_rows.md)
 - [A walk over ctid blocks that no statement shows misses rows (open)](ctid_tested_outside_statement.md)
@@ -370,6 +371,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A renewed snapshot missed a new partition](renewed_snapshot_misses_partition.md)
 - [A repeated `attach-standby` left databases with the extension of 0.3.0](repeated_attachment_skips_databases.md)
+- [A repeated backup leaves a part without its copy of the manifest (open)](repeated_backup_skips_removed_node.md)
 - [A cursor that moved to other nodes returned numeric rows twice](repeated_cursor_duplicates_numeric_rows.md)
 - [A repeated SQL function computes its unused columns (open)](repeated_function_evaluates_unused_column.md)
 - [Two calls of a locking SQL function failed](repeated_locking_function.md)

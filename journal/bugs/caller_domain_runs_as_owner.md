@@ -15,7 +15,7 @@
   the existing rows, so a duplicate was committed. Release 0.3.0 does that for the writer's own objects. A schema with a trusted object now
   stays in the path, and an untrusted function or operator in it raises 42501 (`tests/clients/test_index_check_paths.py`).
 - **Regression:** `domain_cast_bypasses_index_guard`: that change skipped the guard for an index without a user's function, although a domain's
-  constraint can call one. A cast to a domain now counts, and other indexes get the reduced path again (`tests/clients/test_index_check_domains.py`).
+  constraint can call one. A cast to a domain now counts, as does a JSON function that returns a user's type, and other indexes get the reduced path again (`tests/clients/test_index_check_domains.py`).
 - **Open:** [second_role_receives_hidden_rows](second_role_receives_hidden_rows.md).
 - **Remainder:** `debug_print_plan_shows_hidden_rows`, from the same test: the custom plans of an index's function showed each existing
   value to the client. The check now sets `client_min_messages` to `error` (`tests/clients/test_index_check_messages.py`).

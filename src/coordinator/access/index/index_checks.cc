@@ -156,14 +156,19 @@ QueryDesc* start_row_search(Relation table, Expr* filter, Snapshot snapshot) {
   return search;
 }
 
+// The RETURNING clause of a JSON function converts without a CoerceToDomain.
+bool may_check_domain(Node* node, Index /*depth*/) {
+  return IsA(node, CoerceToDomain) || ((IsA(node, JsonExpr) || IsA(node, JsonConstructorExpr)) &&
+                                       exprType(node) >= FirstNormalObjectId);
+}
+
 bool has_user_function(Relation index) {
   return std::ranges::any_of(
       std::array{Anum_pg_index_indexprs, Anum_pg_index_indpred}, [&](AttrNumber number) {
         auto* definition = call_postgres([&] { return read_index_definition(index, number); });
         // The constraints of a domain can call one.
         return analyze_expression(definition).is_user_defined ||
-               has_descendant(definition,
-                              [](Node* node, Index) { return IsA(node, CoerceToDomain); });
+               has_descendant(definition, may_check_domain);
       });
 }
 
