@@ -373,6 +373,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A repeated `attach-standby` left databases with the extension of 0.3.0](repeated_attachment_skips_databases.md)
 - [A repeated backup leaves a part without its copy of the manifest (open)](repeated_backup_skips_removed_node.md)
 - [A cursor that moved to other nodes returned numeric rows twice](repeated_cursor_duplicates_numeric_rows.md)
+- [A sorted cursor that was repeated used the later settings of its session](repeated_cursor_uses_later_settings.md)
 - [A repeated SQL function computes its unused columns (open)](repeated_function_evaluates_unused_column.md)
 - [Two calls of a locking SQL function failed](repeated_locking_function.md)
 - [A repeated read returned rows outside its ORDER BY](repeated_read_breaks_order.md)

@@ -106,7 +106,8 @@ AdmissionRequest make_admission_request(const QueryPlan& plan) {
 class RunningQuery final : public DistributedQuery {
  public:
   RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
-               std::vector<ExternalSource> external_sources, bool is_analyzed, bool is_read_only)
+               std::vector<ExternalSource> external_sources, SessionSettings settings,
+               bool is_analyzed, bool is_read_only)
       : is_analyzed_(is_analyzed) {
     node_indexes_ = list_participants(*plan);
     use_.emplace(node_indexes_);
@@ -117,7 +118,6 @@ class RunningQuery final : public DistributedQuery {
     const Urgency urgency = shares_packets ? Urgency::kDelayable : Urgency::kImmediate;
     registration_.emplace(node_indexes_);
     record_query_dispatch(registration_->get_query_id(), node_indexes_.size());
-    SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
       notify_nodes(node_indexes_,
                    StartQuery{registration_->get_query_id(), std::move(transaction),
@@ -315,7 +315,9 @@ class RetryingQuery final : public DistributedQuery {
     held_rows_.reset();
     returned_rows_.start_matching();
     retry_.start_attempt();
-    attempt_.emplace(assign_nodes(), transaction_, sources_.create_readers(), is_analyzed_,
+    if (!settings_) settings_ = capture_session_settings();
+    attempt_.emplace(assign_nodes(), transaction_, sources_.create_readers(), *settings_,
+                     is_analyzed_,
                      /*is_read_only=*/true);
   }
 
@@ -348,6 +350,8 @@ class RetryingQuery final : public DistributedQuery {
   const bool is_deterministic_;
   // Spans all attempts, so that nodes are chosen after admission, and a repetition does not queue.
   std::optional<AdmissionGrant> grant_;
+  // Those of the first attempt, since the session of a cursor can change its own.
+  std::optional<SessionSettings> settings_;
   ReadRetry retry_;
   SourceRecorder sources_;
   ReturnedRows returned_rows_;
@@ -369,7 +373,8 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start(
                                            has_arbitrary_rows);
   }
   return std::make_unique<RunningQuery>(std::move(plan), std::move(transaction),
-                                        std::move(external_sources), is_analyzed,
+                                        std::move(external_sources), capture_session_settings(),
+                                        is_analyzed,
                                         /*is_read_only=*/false);
 }
 
