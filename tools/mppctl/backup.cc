@@ -192,7 +192,7 @@ class Backup {
   }
 
   // `lock` is inherited by the programs that write to the backup.
-  void run(const FileDescriptor& lock) {
+  const Manifest& run(const FileDescriptor& lock) {
     // The slot retains the WAL since the last checkpoint, all of which is copied.
     coordinator_.execute_statement("CHECKPOINT");
     coordinator_.execute_statement(
@@ -211,6 +211,7 @@ class Backup {
     if (!options_.base_backup_directory.empty()) link_coordinator_files();
     write_manifest(output_directory_, manifest_);
     fmt::print(stderr, "Reused {} MB\n", reused_bytes_ / 1'000'000);
+    return manifest_;
   }
 
  private:
@@ -486,8 +487,7 @@ class Backup {
 
 // The steps after the manifest, which a repeated command can take too.
 void finish_backup(const ClusterConfig& config, const Options& options,
-                   const fs::path& output_directory) {
-  const Manifest manifest = read_manifest(output_directory);
+                   const fs::path& output_directory, const Manifest& manifest) {
   const std::string text = read_file(output_directory / mpp::kManifestFileName).value();
   const std::span<const NodeConfig> nodes = config.get_data_nodes();
   try {
@@ -538,7 +538,7 @@ void back_up_cluster(const Options& options) {
   if (fs::exists(output_directory / mpp::kManifestFileName)) {
     const FileDescriptor marker(marker_path, O_WRONLY);
     lock_marker(marker);
-    return finish_backup(config, options, output_directory);
+    return finish_backup(config, options, output_directory, read_manifest(output_directory));
   }
   FailedSources failed_sources;
   std::optional<Backup> backup;
@@ -553,8 +553,7 @@ void back_up_cluster(const Options& options) {
   lock_marker(marker);
   while (true) {
     try {
-      backup->run(marker);
-      return finish_backup(config, options, output_directory);
+      return finish_backup(config, options, output_directory, backup->run(marker));
     } catch (const PartError& error) {
       if (config.mirror_count == 0 || !failed_sources.insert(error.source).second) throw;
       fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());
