@@ -22,7 +22,7 @@
 
 - **Regression:** Inlining no such function made it raise the errors of excluded rows, also on heap tables (`test_ctid_function_inlining.py`).
   The guard now traces its body, and lets PostgreSQL inline it if no bound needs a check and the statement has no other set function of a user,
-  which could call it with another bound (`test_ctid_function_calls.py`).
+  which could call it with another bound (`test_ctid_function_calls.py`). A nested planning at first overwrote that decision.
 - **Remains:** [What no statement shows](ctid_tested_outside_statement.md).
 - **Test:** `tests/queries/test_ctids.py`.
 - **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's

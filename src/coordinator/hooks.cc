@@ -162,7 +162,9 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
   return plan_with_replay_exemption(query, [&] {
     return plan_with_current_storages(query, [&](Query* current_query) {
       return plan_with_consistent_members(current_query, [&](Query* attempted_query) {
-        return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
+        return plan_in_ctid_scope([&] {
+          return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
+        });
       });
     });
   });

@@ -23,7 +23,12 @@ NOT_INLINED = pytest.mark.xfail(
     ("query", "key", "key_type"),
     [(query, "id", "int") for query in QUERIES]
     + [
-        pytest.param(query, "ctid", "tid", marks=() if query == "control" else NOT_INLINED)
+        pytest.param(
+            query,
+            "ctid",
+            "tid",
+            marks=() if query in ("control", "folded_condition") else NOT_INLINED,
+        )
         for query in QUERIES
     ],
 )

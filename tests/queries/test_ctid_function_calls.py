@@ -19,3 +19,18 @@ def test_closed_range_is_complete_or_refused(connection, first_count):
             AS $$ SELECT * FROM list_below('(1000,0)') $$""")
     outcome = capture_outcome(connection, f"SELECT {first_count} + count(*) FROM list_all()")
     assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]
+
+
+@pytest.mark.parametrize("volatility", ["IMMUTABLE", "STABLE"], ids=["folded", "control"])
+def test_nested_planning_exempts_no_call(connection, volatility):
+    connection.execute(f"""
+        CREATE TABLE items AS SELECT id FROM generate_series(1, 3000) id;
+        CREATE FUNCTION list_below(tid) RETURNS SETOF int STABLE LANGUAGE sql
+            AS 'SELECT id FROM items WHERE ctid < $1';
+        CREATE FUNCTION count_below_first() RETURNS int {volatility} LANGUAGE plpgsql AS $$ BEGIN
+            RETURN (SELECT count(*) FROM (SELECT min(ctid) FROM items) m (b), list_below(b));
+        END $$""")
+    outcome = capture_outcome(
+        connection, "SELECT (SELECT count(*) FROM list_below('(1000,0)')) + count_below_first()"
+    )
+    assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]

@@ -1,5 +1,7 @@
 """A sorted cursor that continues on other nodes keeps the settings of its first fetch."""
 
+from functools import partial
+
 import psycopg
 import pytest
 
@@ -31,7 +33,7 @@ def test_cursor_has_the_rows_of_its_first_settings(start_cluster, fault):
     for setting, query in CASES.items():
         session = cluster.connect()
         session.execute(f"SET TimeZone = 'UTC'; BEGIN; DECLARE c NO SCROLL CURSOR FOR {query}")
-        expected = [row for page in iter(lambda: fetch_page(session), []) for row in page]
+        expected = [row for page in iter(partial(fetch_page, session), []) for row in page]
         session.execute(f"CLOSE c; DECLARE c NO SCROLL CURSOR FOR {query}")
         cursors[setting] = (session, fetch_page(session), expected)
         session.execute(f"SET LOCAL {setting}")

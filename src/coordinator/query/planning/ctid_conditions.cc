@@ -4,7 +4,6 @@
 #include <absl/base/no_destructor.h>
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -80,11 +79,9 @@ struct Scope {
 // Lets PostgreSQL inline a function for the analysis alone.
 bool is_reading_body = false;
 
-// The functions of the last guarded statement, if neither it nor their bodies needed a check.
-absl::flat_hash_set<Oid>& get_inlinable_function_oids() {
-  static absl::NoDestructor<absl::flat_hash_set<Oid>> function_oids;
-  return *function_oids;
-}
+// The functions of the statement that is being planned, if neither it nor their bodies need a
+// check.
+List* inlinable_function_oids = NIL;
 
 // Returns the call if `node` is a range table entry of a function that may_read_ctid().
 const FuncExpr* find_ctid_function(Node* node) {
@@ -250,8 +247,8 @@ class ConditionGuard {
   }
 
   // Returns the functions whose bodies were traced, or none if a bound may need a check.
-  [[nodiscard]] absl::flat_hash_set<Oid> list_inlinable_functions() const {
-    return may_need_check_ ? absl::flat_hash_set<Oid>() : traced_function_oids_;
+  [[nodiscard]] List* list_inlinable_functions() const {
+    return may_need_check_ ? NIL : traced_function_oids_;
   }
 
  private:
@@ -279,7 +276,9 @@ class ConditionGuard {
         if (Query* body = find_body(as<RangeTblEntry>(node))) {
           const auto* function =
               linitial_node(RangeTblFunction, as<RangeTblEntry>(node)->functions);
-          traced_function_oids_.insert(as<FuncExpr>(function->funcexpr)->funcid);
+          traced_function_oids_ = call_postgres([&] {
+            return lappend_oid(traced_function_oids_, as<FuncExpr>(function->funcexpr)->funcid);
+          });
           trace(body, scope);
         } else if (as<RangeTblEntry>(node)->rtekind == RTE_FUNCTION) {
           // Its body may pass another bound to a traced function.
@@ -515,7 +514,7 @@ class ConditionGuard {
 
   absl::flat_hash_map<RangeTblEntry*, Query*> bodies_;
   absl::flat_hash_map<Node*, Lineage> lineages_;
-  absl::flat_hash_set<Oid> traced_function_oids_;
+  List* traced_function_oids_ = NIL;
   bool may_need_check_ = false;
 };
 
@@ -526,17 +525,31 @@ void guard_ctid_conditions(Query* statement) {
     const auto is_source = [](Node* node, Index) {
       return is_ctid_column(node) || find_ctid_function(node) != nullptr;
     };
-    get_inlinable_function_oids().clear();
     if (!has_descendant(statement, is_source)) return;
     ConditionGuard guard;
     guard.trace(statement, {nullptr, nullptr});
-    get_inlinable_function_oids() = guard.list_inlinable_functions();
+    inlinable_function_oids = guard.list_inlinable_functions();
   });
+}
+
+PlannedStmt* plan_in_ctid_scope(absl::FunctionRef<PlannedStmt*()> plan) {
+  List* const enclosing_oids = std::exchange(inlinable_function_oids, NIL);
+  PlannedStmt* volatile result = nullptr;
+  PG_TRY();
+  {
+    result = plan();
+  }
+  PG_FINALLY();
+  {
+    inlinable_function_oids = enclosing_oids;
+  }
+  PG_END_TRY();
+  return result;
 }
 
 bool may_read_ctid(Oid function_oid) {
   if (function_oid < FirstNormalObjectId || is_reading_body ||
-      get_inlinable_function_oids().contains(function_oid))
+      list_member_oid(inlinable_function_oids, function_oid))
     return false;
   HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
   if (!HeapTupleIsValid(tuple)) return false;
