@@ -87,7 +87,7 @@ def test_concurrent_truncations_need_no_build(cluster, session, connect):
     storage = get_storage_name(session, "c")
     oid = cluster.fetch_value(f"SELECT '{storage}'::regclass::oid")
     session.execute("BEGIN; TRUNCATE t0")
-    connect().execute("BEGIN; LOCK t1 NOWAIT; COMMIT")
+    connect().execute("BEGIN; SET LOCAL lock_timeout = '60s'; LOCK t1; COMMIT")
     truncation = start_waiting_statement(cluster, connect(), "TRUNCATE t1")
     session.execute("COMMIT")
     truncation.result()

@@ -200,4 +200,5 @@ def test_reader_does_not_lock_a_pruned_partition(connection, connect):
     create_tables(connection)
     with connect(autocommit=False) as reader:
         reader.execute("SELECT k FROM t WHERE month = 0")
-        connection.execute("BEGIN; LOCK t1 NOWAIT; COMMIT")
+        # NOWAIT would also fail for the brief locks of view maintenance. The reader keeps its own.
+        connection.execute("BEGIN; SET LOCAL lock_timeout = '60s'; LOCK t1; COMMIT")
