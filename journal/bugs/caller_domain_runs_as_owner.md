@@ -16,7 +16,7 @@
   stays in the path, and an untrusted function or operator in it raises 42501 (`tests/clients/test_index_check_paths.py`).
 - **Regression:** `domain_cast_bypasses_index_guard`: that change skipped the guard for an index without a user's function, although a domain's
   constraint can call one. A cast to a domain now counts, as does a JSON function that returns a user's type, and other indexes get the reduced path again (`tests/clients/test_index_check_domains.py`).
-- **Open:** [second_role_receives_hidden_rows](second_role_receives_hidden_rows.md).
+- **Remainder:** [second_role_receives_hidden_rows](second_role_receives_hidden_rows.md), whose fix replaces this guard of the index check.
 - **Remainder:** `debug_print_plan_shows_hidden_rows`, from the same test: the custom plans of an index's function showed each existing
   value to the client. The check now sets `client_min_messages` to `error` (`tests/clients/test_index_check_messages.py`).
 - **Rejected:** Refusing the caller's functions in the executor's hook. The hook runs when an expression is prepared, which PL/pgSQL

@@ -6,6 +6,7 @@
 
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index/index_checks.h"
+#include "coordinator/access/index/name_guard.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
@@ -107,6 +108,7 @@ void call_if_set(auto hook, auto... arguments) {
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
+  guard_analyzed_query(query, state->p_sourcetext);
   redirect_utility_size_functions(query->utilityStmt);
   track_row_types(query);
 }
@@ -117,10 +119,12 @@ bool needs_function_hook(Oid function_oid) {
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
-         is_page_function(function_oid) || may_read_ctid(function_oid);
+         is_page_function(function_oid) || may_read_ctid(function_oid) ||
+         is_guarded_function(function_oid);
 }
 
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
+  if (event == FHET_START) guard_function_source(function->fn_oid);
   call_if_set(previous_hooks.observe_function, event, function, hook_state);
   track_page_function(event, *function);
   track_function_call(event);

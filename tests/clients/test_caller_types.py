@@ -141,12 +141,7 @@ SHADOWING_FUNCTION = """
         AS $$ BEGIN RAISE INFO '%', value; RETURN value; END $$"""
 
 
-TRUSTS_OTHER_ROLES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the session's own roles are distrusted"
-)
-
-
-@pytest.mark.parametrize("owner", ["analyst", pytest.param("partner", marks=TRUSTS_OTHER_ROLES)])
+@pytest.mark.parametrize("owner", ["analyst", "partner"])
 def test_index_check_passes_no_hidden_value_to_another_role(cluster, owner):
     cluster.execute(f"""
         CREATE ROLE loader ROLE analyst; CREATE ROLE partner LOGIN PASSWORD '{PASSWORD}';
@@ -197,7 +192,6 @@ def test_index_check_accepts_the_objects_of_unrelated_roles(cluster):
         assert capture_outcome(session, "INSERT INTO users VALUES ('USED')").sqlstate == "23505"
 
 
-@TRUSTS_OTHER_ROLES
 def test_column_of_a_shadowing_table_receives_no_hidden_value(cluster):
     cluster.execute(f"""
         CREATE ROLE partner; CREATE SCHEMA AUTHORIZATION partner;

@@ -20,18 +20,18 @@ def test_loader_cannot_insert_a_duplicate(start_cluster):
         CREATE UNIQUE INDEX ON users (email) WHERE is_active(status);
         CREATE UNIQUE INDEX ON logins (make_key(email)); GRANT INSERT ON users, logins TO loader;
         INSERT INTO users VALUES ('a@x', 'Active'); INSERT INTO logins TABLE users""")
-    for owner, definition, sqlstate in [
-        ("analyst", "CREATE TABLE line (id int)", "23505"),
-        ("analyst", OVERLOAD, "23505"),
-        ("analyst", "CREATE DOMAIN date AS text", "23505"),
-        ("loader", "CREATE TABLE line (id int)", "23505"),
-        ("loader", OVERLOAD, "42501"),
+    for owner, definition in [
+        ("analyst", "CREATE TABLE line (id int)"),
+        ("analyst", OVERLOAD),
+        ("analyst", "CREATE DOMAIN date AS text"),
+        ("loader", "CREATE TABLE line (id int)"),
+        ("loader", OVERLOAD),
+        ("loader", "CREATE DOMAIN date AS text"),
     ]:
         cluster.execute(f"SET ROLE {owner}; {definition}")
         loader = cluster.connect(user="loader", password="password")
         for table in ["users", "logins"]:
             outcome = capture_outcome(loader, f"INSERT INTO {table} VALUES ('a@x', 'Active')")
-            assert outcome.sqlstate == sqlstate, (owner, definition, table)
-            assert sqlstate != "42501" or '"round"' in str(outcome.error)
+            assert outcome.sqlstate == "23505", (owner, definition, table)
         cluster.execute("DROP TABLE IF EXISTS public.line; DROP DOMAIN IF EXISTS public.date")
         cluster.execute("DROP FUNCTION IF EXISTS public.round(float8, int)")

@@ -289,6 +289,9 @@ def test_index_function_gets_no_temporary_type(owner, analyst):
             AS $$ BEGIN RAISE INFO '%', value; RETURN true; END $$;
         CREATE DOMAIN pg_temp.address AS text CHECK (pg_temp.print_value(VALUE));
         SET search_path = pg_catalog""")
-    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="temporary type"):
+    with pytest.raises(psycopg.errors.DataException, match="SQLSTATE 42704"):
         analyst.execute("INSERT INTO public.readers VALUES ('new')")
-    assert notices == ["new"]
+    analyst.execute("RESET search_path; INSERT INTO readers VALUES ('new')")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        analyst.execute("INSERT INTO readers VALUES ('hidden')")
+    assert notices == ["new", "new", "hidden"]

@@ -31,6 +31,12 @@ bool can_read_all_rows(Oid relation_oid) {
          check_enable_rls(relation_oid, InvalidOid, true) != RLS_ENABLED;
 }
 
+bool can_role_read_table(Oid role_oid, Relation table) {
+  return has_privs_of_role(role_oid, table->rd_rel->relowner) ||
+         (pg_class_aclcheck(table->rd_id, role_oid, ACL_SELECT) == ACLCHECK_OK &&
+          (!table->rd_rel->relrowsecurity || has_bypassrls_privilege(role_oid)));
+}
+
 bool has_row_barrier(const EState& executor) {
   return has_relation(executor, [](Relation relation) -> bool {
     return relation->rd_rel->relrowsecurity ||

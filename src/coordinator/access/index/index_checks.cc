@@ -5,29 +5,31 @@
 #include <chrono>
 #include <map>
 
-#include "coordinator/access/index/trusted_search_path.h"
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/access/index/index_code.h"
+#include "coordinator/access/index/key_evaluator.h"
+#include "coordinator/access/index/key_worker.h"
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "access/genam.h"
 #include "access/sysattr.h"
 #include "access/tableam.h"
 #include "access/xact.h"
-#include "catalog/index.h"
 #include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "optimizer/paths.h"
 #include "parser/parse_relation.h"
 #include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
-#include "utils/builtins.h"
+#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/resowner.h"
-#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -38,12 +40,8 @@ constexpr std::chrono::duration<double, std::micro> kLoadTimePerRow(1.5);
 constexpr double kEstimatedBytesPerRow = 400;
 // A table without statistics may be large.
 constexpr int kMinGroupLoadCount = 4;
-
-// Sees all committed rows, and all of the transaction's own, including the current command's.
-class CurrentRowsSnapshot : public LatestSnapshot {
- public:
-  CurrentRowsSnapshot() { ++get()->curcid; }
-};
+// A worker reads the whole table for each search. An upsert of one row makes two.
+constexpr int kMaxWorkerSearchCount = 2;
 
 // Frees what the functions of an index allocate for one row.
 class TemporaryMemory {
@@ -60,14 +58,6 @@ class TemporaryMemory {
   MemoryContext context_ = make_memory_context(CurrentMemoryContext);
   MemoryContext parent_;
 };
-
-// C-style code. Returns indexprs or indpred as stored. In the relation cache, their SQL functions
-// are inlined under whichever search_path first used them.
-Node* read_index_definition(Relation index, AttrNumber attribute) {
-  bool is_null = false;
-  const Datum tree = SysCacheGetAttr(INDEXRELID, index->rd_indextuple, attribute, &is_null);
-  return is_null ? nullptr : as_node(stringToNode(TextDatumGetCString(tree)));
-}
 
 // A query computes the virtual columns of a whole row, whereas an index sees them as NULL.
 bool has_virtual_row_key(Relation table, Relation index) {
@@ -156,80 +146,89 @@ QueryDesc* start_row_search(Relation table, Expr* filter, Snapshot snapshot) {
   return search;
 }
 
-// The RETURNING clause of a JSON function converts without a CoerceToDomain.
-bool may_check_domain(Node* node, Index /*depth*/) {
-  return IsA(node, CoerceToDomain) || ((IsA(node, JsonExpr) || IsA(node, JsonConstructorExpr)) &&
-                                       exprType(node) >= FirstNormalObjectId);
+bool fit_keys_in_memory(double row_count) {
+  return row_count * kEstimatedBytesPerRow <
+         static_cast<double>(get_session_memory_budget().get_limit_bytes());
 }
 
-bool has_user_function(Relation index) {
-  return std::ranges::any_of(
-      std::array{Anum_pg_index_indexprs, Anum_pg_index_indpred}, [&](AttrNumber number) {
-        auto* definition = call_postgres([&] { return read_index_definition(index, number); });
-        // The constraints of a domain can call one.
-        return analyze_expression(definition).is_user_defined ||
-               has_descendant(definition, may_check_domain);
-      });
+// Adds the key of an existing row, and throws if it has a conflict.
+void add_existing_key(Relation table, Relation index, ConflictIndex& rows, const IndexRow& key,
+                      DuplicateKeyAction action) {
+  if (!rows.can_conflict(key)) return;
+  const IndexRow* other_row = rows.find_conflict(key);
+  if (other_row != nullptr) report_conflict(table, index, key, *other_row, action);
+  rows.add_row(key);
 }
 
-// Adds rows of the table to a ConflictIndex, and throws for one that has a conflict.
+// Keeps the values of rows that the role may not read out of the messages to the client.
+class HiddenValueScope {
+ public:
+  explicit HiddenValueScope(Relation table) {
+    if (call_postgres([&] { return can_read_all_rows(RelationGetRelid(table)); })) return;
+    settings_level_ = NewGUCNestLevel();
+    // The plans of debug_print_plan and the notices of functions can contain values.
+    set_scoped_setting("client_min_messages", "error");
+  }
+  HiddenValueScope(const HiddenValueScope&) = delete;
+  ~HiddenValueScope() {
+    // After an error, the abort restores the setting.
+    if (settings_level_ > 0 && std::uncaught_exceptions() == 0)
+      AtEOXact_GUC(false, settings_level_);
+  }
+
+  auto hide_errors(auto evaluate) const {
+    try {
+      return evaluate();
+    } catch (const Error& error) {
+      if (settings_level_ == 0 || !is_evaluation_error(error)) throw;
+      report_without_values(error);
+    }
+  }
+
+ private:
+  int settings_level_ = 0;
+};
+
+// Evaluates rows of the table in the session, and adds their keys to a ConflictIndex.
 class RowLoader {
  public:
   // The row with `skipped_locator` is not added.
   RowLoader(Relation table, Relation index, ConflictIndex& rows, DuplicateKeyAction action,
             int64_t skipped_locator = 0)
-      : search_path_(table, has_user_function(index)),
+      : hidden_values_(table),
         table_(table),
         index_(index),
         rows_(rows),
         action_(action),
-        skipped_(skipped_locator) {
-    call_postgres([&] {
-      executor_ = CreateExecutorState();
-      MemoryContext previous = MemoryContextSwitchTo(executor_->es_query_cxt);
-      index_info_ = BuildIndexInfo(index);
-      index_info_->ii_Expressions = as<List>(read_index_definition(index, Anum_pg_index_indexprs));
-      index_info_->ii_Predicate =
-          make_ands_implicit(as<Expr>(read_index_definition(index, Anum_pg_index_indpred)));
-      predicate_ = ExecPrepareQual(index_info_->ii_Predicate, executor_);
-      slot_ = table_slot_create(table, &executor_->es_tupleTable);
-      GetPerTupleExprContext(executor_)->ecxt_scantuple = slot_;
-      MemoryContextSwitchTo(previous);
-    });
-  }
+        skipped_(skipped_locator),
+        evaluator_(index) {}
 
-  // Exactly one of these two is called. The first does not use the planner, which would read an
-  // index that is being built.
   void load_table() {
-    const CurrentRowsSnapshot snapshot;
-    TableScanDesc scan =
-        call_postgres([&] { return table_beginscan(table_, snapshot.get(), 0, nullptr); });
-    while (call_postgres([&] { return table_scan_getnextslot(scan, ForwardScanDirection, slot_); }))
-      add_current_row();
-    call_postgres([&] { table_endscan(scan); });
-    release_executor();
+    visit_current_rows(table_, [&](TupleTableSlot* row) { add_row(row); });
   }
 
   void load_group(const IndexRow& key) {
-    std::vector<int64_t> locators;
-    search_path_.hide_values([&] { locators = find_group(key); });
-    if (!locators.empty()) get_row_cache(table_).request_rows(locators, {});
+    const std::vector<int64_t> locators =
+        hidden_values_.hide_errors([&] { return find_group(key); });
+    if (locators.empty()) return;
+    get_row_cache(table_).request_rows(locators, {});
+    TupleTableSlot* row = call_postgres([&] { return table_slot_create(table_, nullptr); });
     for (const int64_t locator : locators) {
+      check_for_interrupts();
       RowCache& cache = get_row_cache(table_);
-      cache.store_row(cache.load_row(locator), locator, slot_);
-      add_current_row();
+      cache.store_row(cache.load_row(locator), locator, row);
+      add_row(row);
     }
-    release_executor();
+    call_postgres([&] { ExecDropSingleTupleTableSlot(row); });
   }
 
  private:
   std::vector<int64_t> find_group(const IndexRow& key) const {
     const CurrentRowsSnapshot snapshot;
-    const MemoryContextScope scope(executor_->es_query_cxt);
     std::vector<int64_t> locators;
     call_postgres([&] {
       PushActiveSnapshot(snapshot.get());
-      Expr* filter = make_group_filter(index_, *index_info_, rows_.get_rule(), key);
+      Expr* filter = make_group_filter(index_, evaluator_.get_definition(), rows_.get_rule(), key);
       QueryDesc* search = start_row_search(table_, copy_node(filter), snapshot.get());
       for (TupleTableSlot* row = nullptr; row = ExecProcNode(search->planstate), !TupIsNull(row);) {
         bool is_null = false;
@@ -243,45 +242,22 @@ class RowLoader {
     return locators;
   }
 
-  void add_current_row() {
-    check_for_interrupts();
-    Datum values[INDEX_MAX_KEYS];
-    bool nulls[INDEX_MAX_KEYS];
-    const IndexRow row{get_row_locator(slot_->tts_tid), values, nulls};
-    ExprContext* context = executor_->es_per_tuple_exprcontext;
-    ResetExprContext(context);
-    const MemoryContextScope scope(context->ecxt_per_tuple_memory);
-    if (row.locator == skipped_) return;
-    bool is_indexed = false;
-    search_path_.hide_values([&] {
-      call_postgres([&] {
-        is_indexed = ExecQual(predicate_, context);
-        if (is_indexed) FormIndexDatum(index_info_, slot_, executor_, values, nulls);
-      });
-    });
-    if (!is_indexed || !rows_.can_conflict(row)) return;
-    const IndexRow* other_row = rows_.find_conflict(row);
-    if (other_row != nullptr) report_conflict(table_, index_, row, *other_row, action_);
-    rows_.add_row(row);
+  void add_row(TupleTableSlot* row) {
+    const int64_t locator = get_row_locator(row->tts_tid);
+    if (locator == skipped_) return;
+    const IndexRow* key =
+        hidden_values_.hide_errors([&] { return evaluator_.evaluate_key(row, locator); });
+    const MemoryContextScope scope(evaluator_.get_row_memory());
+    if (key != nullptr) add_existing_key(table_, index_, rows_, *key, action_);
   }
 
-  void release_executor() {
-    call_postgres([&] {
-      ExecResetTupleTable(executor_->es_tupleTable, false);
-      FreeExecutorState(executor_);
-    });
-  }
-
-  const TrustedSearchPath search_path_;
+  const HiddenValueScope hidden_values_;
   Relation table_;
   Relation index_;
   ConflictIndex& rows_;
   const DuplicateKeyAction action_;
   const int64_t skipped_;
-  EState* executor_ = nullptr;
-  IndexInfo* index_info_ = nullptr;
-  ExprState* predicate_ = nullptr;
-  TupleTableSlot* slot_ = nullptr;
+  KeyEvaluator evaluator_;
 };
 
 // What the transaction knows about one storage since it has locked the table.
@@ -301,7 +277,11 @@ class CheckedTable {
   void check_row(Relation table, Relation index, const IndexRow& row) {
     IndexState& state = get_state(index);
     if (!state.rows->can_conflict(row)) return;
-    load_candidates(table, index, state, row, true);
+    if (!load_candidates(table, index, state, row, true)) {
+      const std::optional<IndexRow> other_row = search_in_worker(table, index, state, row, true);
+      if (!other_row) return;
+      report_conflict(table, index, row, *other_row, DuplicateKeyAction::kReportViolation);
+    }
     if (const IndexRow* other_row = state.rows->find_conflict(row); other_row == nullptr) {
       new_rows_.push_back(&state.rows->add_row(row));
     } else if (other_row->locator != resolve_locator(row.locator)) {
@@ -312,7 +292,10 @@ class CheckedTable {
 
   std::optional<int64_t> find_conflict(Relation table, Relation index, const IndexRow& key) {
     IndexState& state = get_state(index);
-    load_candidates(table, index, state, key, false);
+    if (!load_candidates(table, index, state, key, false)) {
+      const std::optional<IndexRow> row = search_in_worker(table, index, state, key, false);
+      return row ? std::optional(row->locator) : std::nullopt;
+    }
     const IndexRow* row = state.rows->find_conflict(key);
     if (row == nullptr) return std::nullopt;
     return resolve_locator(row->locator);
@@ -321,16 +304,29 @@ class CheckedTable {
  private:
   struct IndexState {
     std::optional<ConflictIndex> rows;
+    bool has_interpreted_comparison = false;
     // Otherwise `rows` has only its marked groups.
     bool is_complete = false;
     int group_load_count = 0;
     std::chrono::nanoseconds group_load_time{};
+    int worker_search_count = 0;
+    // At the last search of a worker.
+    int64_t row_count = 0;
   };
 
   IndexState& get_state(Relation index) {
     IndexState& state = indexes_[RelationGetRelid(index)];
-    if (!state.rows) state.rows.emplace(index, *describe_conflict_rule(index), removed_locators_);
+    if (!state.rows) {
+      discard_keys(index, state);
+      state.has_interpreted_comparison = has_interpreted_comparison(index, state.rows->get_rule());
+    }
     return state;
+  }
+
+  void discard_keys(Relation index, IndexState& state) {
+    if (state.rows) resolve_new_rows();
+    state.rows.emplace(index, *describe_conflict_rule(index), removed_locators_);
+    state.is_complete = false;
   }
 
   [[nodiscard]] int64_t resolve_locator(int64_t locator) const {
@@ -341,23 +337,47 @@ class CheckedTable {
     for (IndexRow* row : std::exchange(new_rows_, {})) row->locator = resolve_locator(row->locator);
   }
 
-  // Reads the rows that can conflict with `row`. Once the scans for single groups have cost about
-  // as much as loading the table, it does that instead.
-  void load_candidates(Relation table, Relation index, IndexState& state, const IndexRow& row,
+  // Reads the rows that can conflict with `row`, or returns false if a worker must search them.
+  bool load_candidates(Relation table, Relation index, IndexState& state, const IndexRow& row,
                        bool is_row_written) {
-    if (state.is_complete || state.rows->is_group_marked(row)) return;
+    const auto are_rows_hidden = [&] {
+      return !call_postgres([&] { return can_role_read_table(GetUserId(), table); });
+    };
+    if (state.has_interpreted_comparison && are_rows_hidden()) {
+      // Another role of the transaction may have loaded keys, which would lack the new one.
+      discard_keys(index, state);
+      return false;
+    }
+    if (state.is_complete || state.rows->is_group_marked(row)) return true;
     const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;
+    if (!are_rows_hidden() || !has_name_lookup(index)) {
+      load_in_session(table, index, state, row, own_locator);
+      return true;
+    }
+    if (state.worker_search_count < kMaxWorkerSearchCount ||
+        !fit_keys_in_memory(static_cast<double>(state.row_count))) {
+      return false;
+    }
+    discard_keys(index, state);
+    visit_keys_in_worker({table, index, [&](int64_t locator) { return locator == own_locator; }},
+                         [&](const IndexRow& key) {
+                           add_existing_key(table, index, *state.rows, key,
+                                            DuplicateKeyAction::kReportViolation);
+                         });
+    state.is_complete = true;
+    return true;
+  }
+
+  // Once the scans for single groups have cost about as much as loading the table, does that
+  // instead.
+  void load_in_session(Relation table, Relation index, IndexState& state, const IndexRow& row,
+                       int64_t own_locator) {
     const double row_count = table->rd_rel->reltuples;
     const bool loads_table =
         state.rows->get_rule().equalities.empty() || has_virtual_row_key(table, index) ||
         (state.group_load_count >= kMinGroupLoadCount &&
-         state.group_load_time > row_count * kLoadTimePerRow &&
-         row_count * kEstimatedBytesPerRow <
-             static_cast<double>(get_session_memory_budget().get_limit_bytes()));
-    if (loads_table) {
-      resolve_new_rows();
-      state.rows.emplace(index, *describe_conflict_rule(index), removed_locators_);
-    }
+         state.group_load_time > row_count * kLoadTimePerRow && fit_keys_in_memory(row_count));
+    if (loads_table) discard_keys(index, state);
     RowLoader loader(table, index, *state.rows, DuplicateKeyAction::kReportViolation, own_locator);
     if (loads_table) {
       loader.load_table();
@@ -369,6 +389,21 @@ class CheckedTable {
       ++state.group_load_count;
       state.rows->mark_group(row);
     }
+  }
+
+  // The group of `row` stays unmarked, so a later load reads that row from the table.
+  std::optional<IndexRow> search_in_worker(Relation table, Relation index, IndexState& state,
+                                           const IndexRow& row, bool is_row_written) {
+    if (!state.rows->can_conflict(row)) return std::nullopt;
+    const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;
+    const auto is_skipped = [&](int64_t locator) {
+      return locator == own_locator || removed_locators_.contains(locator);
+    };
+    std::optional<IndexRow> conflict;
+    state.row_count = visit_keys_in_worker({table, index, is_skipped, &row},
+                                           [&](const IndexRow& key) { conflict = key; });
+    ++state.worker_search_count;
+    return conflict;
   }
 
   const std::shared_ptr<const TableDescriptor> table_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/fault_point.h"
+#include "common/serialization.h"
 #include "coordinator/cluster/session/commit_position.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/node_requests.h"
@@ -53,6 +54,8 @@ struct TransactionState {
   // Whether the transaction ends with a record that is flushed, also on a required standby.
   bool is_synchronous = false;
   bool is_preparing = false;
+  // Of a parallel worker.
+  bool has_leader_writes = false;
 };
 
 TransactionState state;
@@ -66,7 +69,8 @@ void check_transaction_is_supported() {
                 "Use REPEATABLE READ, with SELECT ... FOR UPDATE or LOCK TABLE where needed.");
   }
   // A worker knows neither the leader's buffered writes nor its rolled-back subtransactions.
-  if (IsParallelWorker() && TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+  if (IsParallelWorker() && !state.has_leader_writes &&
+      TransactionIdIsValid(GetTopTransactionIdIfAny())) {
     throw Error(
         sqlstate::kFeatureNotSupported,
         "a parallel worker cannot read distributed tables after its transaction has written", {},
@@ -269,6 +273,11 @@ void roll_back_subtransactions(SubTransactionId first_id) {
 
 std::optional<DistributedSnapshot> past_snapshot;
 
+struct ExportedWrites {
+  TransactionContext context;
+  std::vector<std::pair<ShardId, WrittenShard>> written_shards;
+};
+
 }  // namespace
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id) {
@@ -331,6 +340,20 @@ TransactionContext make_current_read_context(Snapshot snapshot) {
   check_transaction_is_supported();
   flush_writes();
   return make_context(snapshot, snapshot->curcid, GetCurrentSubTransactionId());
+}
+
+std::string export_transaction_writes() {
+  flush_writes();
+  return serialize(
+      ExportedWrites{state.context, {state.written_shards.begin(), state.written_shards.end()}});
+}
+
+// The worker has no participants, so its end settles nothing.
+void adopt_leader_writes(std::string_view exported_writes) {
+  auto writes = deserialize<ExportedWrites>(exported_writes);
+  state.context = std::move(writes.context);
+  state.written_shards.insert(writes.written_shards.begin(), writes.written_shards.end());
+  state.has_leader_writes = true;
 }
 
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id) {
