@@ -162,6 +162,34 @@ def test_worker_sees_the_changes_and_shares_the_locks_of_the_transaction(cluster
     session.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize("key", ["fold_case(email)", "format_row(users)", "split_case(email)"])
+def test_copy_and_deferred_trigger_are_checked(cluster, key):
+    create_users(
+        cluster,
+        f"""ALTER TABLE users DROP days, ADD doubled int GENERATED ALWAYS AS (id * 2);
+            CREATE OR REPLACE FUNCTION format_row(input anyelement) RETURNS text IMMUTABLE
+                LANGUAGE plpgsql SET search_path = public
+                AS 'BEGIN RETURN fold_case(input::text); END';
+            CREATE OR REPLACE FUNCTION split_case(input text) RETURNS text[] IMMUTABLE STRICT
+                LANGUAGE sql
+                AS 'SELECT array_agg(lower(part)) FROM string_to_table(input, $$.$$) part';
+            CREATE UNIQUE INDEX ON users ({key})""",
+    )
+    session, notices = connect_loader(cluster)
+    session.execute("""
+        CREATE TEMPORARY TABLE queue (email text) USING heap;
+        CREATE FUNCTION pg_temp.add_user() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO users VALUES (NEW.email); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER add_user AFTER INSERT ON queue INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION pg_temp.add_user();
+        SET default_transaction_isolation = 'repeatable read'; SET debug_parallel_query = on""")
+    with session.cursor().copy("COPY users (email) FROM STDIN") as copy:
+        copy.write("".join(f"user{number}\n" for number in range(3000)))
+    assert capture_outcome(session, "INSERT INTO queue VALUES ('new')").error is None
+    assert capture_outcome(session, "INSERT INTO queue VALUES ('USER7')").sqlstate == "23505"
+    assert notices == []
+
+
 def test_caught_refusal_of_a_write_fails_the_check(cluster):
     create_users(
         cluster,
@@ -174,34 +202,52 @@ def test_caught_refusal_of_a_write_fails_the_check(cluster):
     assert insert_users(connect_loader(cluster)[0], "hidden").sqlstate == "42501"
 
 
-def test_waiting_worker_can_be_canceled_and_breaks_a_deadlock(cluster):
+def create_waiting_index(cluster):
+    """The index's function waits for the lock of the table gate in the hidden row."""
     create_users(
         cluster,
-        """CREATE TABLE gate () USING heap; GRANT SELECT ON gate TO loader;
-           CREATE FUNCTION read_gate(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
-               BEGIN IF input = 'hidden' THEN PERFORM FROM gate; END IF; RETURN input; END $$;
+        """CREATE TABLE IF NOT EXISTS gate () USING heap; GRANT SELECT ON gate TO loader;
+           CREATE OR REPLACE FUNCTION read_gate(input varchar) RETURNS text IMMUTABLE
+               LANGUAGE plpgsql AS $$ BEGIN
+               IF input = 'hidden' THEN PERFORM FROM gate; END IF; RETURN btrim(input); END $$;
            CREATE UNIQUE INDEX ON users (read_gate(email))""",
     )
+
+
+def start_waiting_insert(cluster, session, email):
+    outcome = run_in_background(insert_users, session, email)
+    wait_until(
+        lambda: cluster.fetch_value(f"""
+            SELECT count(*) FROM pg_stat_activity
+            WHERE leader_pid = {session.info.backend_pid} AND wait_event = 'relation'""")
+    )
+    return outcome
+
+
+def test_waiting_worker_can_be_canceled_and_breaks_a_deadlock(cluster):
+    create_waiting_index(cluster)
     session, _ = connect_loader(cluster)
     blocker = cluster.connect()
     blocker.execute("BEGIN; LOCK gate")
-
-    def start_insert():
-        outcome = run_in_background(insert_users, session, "new")
-        wait_until(
-            lambda: cluster.fetch_value(f"""
-                SELECT count(*) FROM pg_stat_activity
-                WHERE leader_pid = {session.info.backend_pid} AND wait_event = 'relation'""")
-        )
-        return outcome
-
-    outcome = start_insert()
+    outcome = start_waiting_insert(cluster, session, "new")
     session.cancel()
     assert outcome.result().sqlstate == "57014"
-    outcome = start_insert()
+    outcome = start_waiting_insert(cluster, session, "new")
     sqlstates = {capture_outcome(blocker, "LOCK users").sqlstate, outcome.result().sqlstate}
     assert sqlstates == {"40P01", None}
     blocker.execute("ROLLBACK")
+
+
+def test_running_worker_ignores_a_new_shadowing_object(cluster):
+    create_waiting_index(cluster)
+    blocker = cluster.connect()
+    blocker.execute("""
+        BEGIN; LOCK gate; SET LOCAL ROLE loader;
+        CREATE FUNCTION public.btrim(varchar) RETURNS text RETURN 1 / (length($1) - 6)""")
+    outcome = start_waiting_insert(cluster, connect_loader(cluster)[0], " hidden")
+    blocker.execute("COMMIT")
+    assert outcome.result().sqlstate == "23505"
+    blocker.execute("DROP FUNCTION public.btrim")
 
 
 def make_statement(generator, row_id):
