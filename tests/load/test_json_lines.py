@@ -141,6 +141,17 @@ def test_epoch_seconds_are_no_date(loader, type_name):
     assert loader.execute("SELECT day::date::text FROM t").fetchall() == [("2024-01-31",)] * 3
 
 
+@pytest.mark.parametrize("type_name", ["interval", "interval second", "time", "timetz"])
+def test_number_is_no_duration(loader, type_name):
+    loader.execute(f"CREATE TABLE t (delay {type_name}, delays {type_name}[])")
+    text = '{"delay": "00:00:01.5", "delays": ["00:00:02"]}\n' * 3
+    for line in ['{"delay": 1500}\n', '{"delays": [1500]}\n']:
+        with pytest.raises(psycopg.errors.DataError, match="1500 has no unit of time"):
+            load_lines(loader, text + line)
+    load_lines(loader, text)
+    assert loader.execute("SELECT count(delay) FROM t").fetchone() == (3,)
+
+
 def test_numbers_beyond_float8(loader):
     loader.execute("CREATE TABLE t (amount numeric, details jsonb)")
     load_lines(loader, f'{{"amount": 1e5000, "details": [-{"9" * 400}], "unused": 1e309}}\n' * 3)

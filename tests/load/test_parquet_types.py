@@ -67,6 +67,25 @@ def test_values_without_a_conversion(load_values, directory):
             load_values(column_type)
 
 
+def test_duration_has_its_unit(load_values, directory):
+    for unit, count, expected in [
+        ("s", 90_000, "25:00:00"),
+        ("ms", 1500, "00:00:01.5"),
+        ("us", -1500, "-00:00:00.0015"),
+        ("ns", 2000, "00:00:00.000002"),
+    ]:
+        for values, column_type, text in [
+            (pa.array([count], pa.duration(unit)), "interval", expected),
+            (pa.array([[count]], pa.list_(pa.duration(unit))), "interval[]", f"{{{expected}}}"),
+        ]:
+            pq.write_table(pa.table({"v": values}), directory / "f")
+            assert load_values(column_type) == [text]
+            # Only Arrow's schema has the unit.
+            pq.write_table(pa.table({"v": values}), directory / "f", store_schema=False)
+            with pytest.raises(psycopg.Error, match="has no unit"):
+                load_values(column_type)
+
+
 def test_exact_numbers(load_values, directory):
     values = pa.array([Decimal("-0.5"), Decimal("12.34"), Decimal(10**6)], pa.decimal128(38, 18))
     pq.write_table(pa.table({"v": values}), directory / "f")

@@ -174,8 +174,10 @@ class FieldCollector {
                                              (!column.is_array || array_depth_ > 0));
     if (kind == Scalar::kString && is_json) quote_suffix(texts_, offset, Syntax::kJson);
     if (kind == Scalar::kNumber && !is_json) {
-      if (column.type == TargetType::kDate && !is_date_number(text))
+      if (column.type == TargetType::kInterval || column.type == TargetType::kTime ||
+          (column.type == TargetType::kDate && !is_date_number(text))) {
         return set_error(describe_unitless_number(text));
+      }
       replace_decimal_point(texts_, offset, column.decimal_point);
     }
     return finish_value(kind != Scalar::kNull);
