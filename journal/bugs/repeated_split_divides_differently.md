@@ -10,12 +10,23 @@
   it. A recovery repeats exactly that. It prefers the unsplit replica to the part of an abandoned attempt. A split also divides the
   whole table by origin once `VACUUM` has rewritten any of its segments, since the record has one rule for each table.
 - **What no record can cover:** The splits of releases up to 0.3.0. The bucket ranges of a split into 2 and then 4 parts equal those of
-  an abandoned and a real one, and `VACUUM` erases from the surviving parts which rule made them. Only for shards that descend from such
-  a split does `recover-shard` still warn, and require `--force` beside a round-robin table with a dropped column. That check now ignores
-  a database whose `DROP DATABASE` was interrupted.
+  an abandoned and a real one, and `VACUUM` erases from the surviving parts which rule made them. But those parts still have the rows.
+- **Fix for those splits:** The recovery reads the sibling shards (`row_attribution.h`). A candidate is a sequence of splits that the bucket
+  ranges allow, of which the first k were by hash. It is refuted if it gives the lost part a row that a sibling has. The part takes the rows
+  of all remaining candidates, or all rows if none remains, except those of which a sibling has that version or a later one. The real division is never refuted, so
+  no row is lost, and the exclusion prevents duplicates.
+  - Two lost parts could take the same row, so they are recovered in turn, after any sibling that has a source of its own.
+  - A sibling with an accepted loss may have assigned the row ids again. Its rows refute nothing, and exclude only rows with equal values.
+  - A split by origin can leave all rows of a small table in the lost part, and then no segment shows that the table is round-robin.
+    `mppctl` therefore lists the round-robin tables with a dropped column, and the layout keeps that list. If no segment names the former
+    distribution columns, the real division is no candidate, and a refutation counts only with 32 runs of origins for each part.
+  - Rejected: exclusion alone, which would bring back every row that a sibling has deleted, also in tables whose division is certain.
+- **What remains undecidable:** A row that no sibling has, and that only some remaining candidates give to the part, was either lost or
+  deleted. It is kept, and the command announces that deleted rows may return. `--force` is needed only if a database cannot be listed.
 - **A gap in the first fix:** A disk on which `VACUUM` had cleared the distribution columns could not repeat a split by hash, which other
   replicas had made, and the guard no longer applied. The segments still store the dropped column, so the record now also has the columns of
   each hashed table.
 - **Tests:** `tests/replication/test_repeated_split_loses_rows.py`; `SplitHistoryTest.RepeatsTheRecordedSplitsAndNoAbandonedOne` is seeded.
-  `test_split_by_an_earlier_release_is_repeated` is an expected failure.
+  So is `RowAttributionTest`, which compares with real splits.
 - **Cost:** The layout grows by about 25 bytes for each split, and by 8 for each round-robin and about 16 for each hashed table that a split has met.
+  A recovery across an unrecorded split reads the siblings' round-robin tables once, and its first part can get the rows of the other lost ones.

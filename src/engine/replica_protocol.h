@@ -13,8 +13,8 @@
 namespace mpp {
 
 // The cluster version that has added ShardMap::fence_gxid, ReplicaStatus::prepared_gxids,
-// ClusterLayout::splits, the fields of SplitReplica from `is_recorded` on, and the fields of
-// RecoverReplica from `is_preparation` on.
+// the fields of ClusterLayout from `splits` on, the fields of SplitReplica from `is_recorded` on,
+// and the fields of RecoverReplica from `is_preparation` on.
 inline constexpr uint32_t kVerifiedRecoveryVersion = 7;
 
 // A notification of the current map. The node uses it only to send the files of a load to the
@@ -117,6 +117,14 @@ struct SplitReplica {
   std::vector<StorageDistribution> distributions;
 };
 
+// A listed replica of another shard that descends from the source of a recovery.
+struct SiblingReplica {
+  NodeIndex node_index = 0;
+  ShardReplica replica;
+  // False after an accepted data loss, since which its row ids may name other rows.
+  bool has_same_history = false;
+};
+
 // Turns the node's own replica of a lost shard, even an incomplete one, into `replica`, after its
 // prepared transactions are settled. Precondition: no transaction can commit on the shard.
 struct RecoverReplica {
@@ -133,6 +141,12 @@ struct RecoverReplica {
   // If the node has only a replica from before the shard was split off, that is the first source.
   // Each later source is a part of the previous split, and the shard is a part of the last.
   std::vector<SplitReplica> splits;
+  // Set if one of those splits has no record: each sequence that may have made the shard. The rows
+  // that `siblings` have then decide which rows of the round-robin tables belong to it.
+  std::vector<std::vector<SplitReplica>> possible_splits;
+  std::vector<SiblingReplica> siblings;
+  // See ClusterLayout.
+  std::vector<StorageId> ambiguous_storage_ids;
 
   [[nodiscard]] ShardReplica get_source() const {
     return splits.empty() ? ShardReplica{replica.shard_id, source_replica_id}

@@ -193,9 +193,9 @@ def test_recovery_omits_a_transaction_without_a_status(start_cluster):
     assert cluster.fetch_value("SELECT count(*) FROM facts WHERE id > 0") == ROW_COUNT
 
 
-def resize_and_upgrade(cluster):
+def resize_and_upgrade(cluster, node_count=3):
     """Splits the shards under VERSION_6, which records no split, and activates the next version."""
-    cluster.resize(3)
+    cluster.resize(node_count)
     cluster.stop()
     cluster.settings["mpp.test_max_cluster_version"] = 7
     cluster.start()

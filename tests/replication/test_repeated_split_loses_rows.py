@@ -1,6 +1,7 @@
 """A disk from before a split supplies every row that was committed before it was copied."""
 
 import re
+from functools import partial
 
 import pytest
 from test_lost_shards import LATE_INSERT, accept_data_loss, create_facts, lose_disk, run_command
@@ -120,8 +121,8 @@ def test_split_by_hash_is_repeated_on_a_vacuumed_disk(cluster):
     assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
 
 
-def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
-    cluster = create_notes(start_cluster(1, max_node_count=4))
+def recover_after_abandoned_split(cluster, finish_resize):
+    create_notes(cluster)
     cluster.execute("ALTER TABLE notes DROP COLUMN key")
     cluster.execute("VACUUM notes")
     node = cluster.data_nodes[0]
@@ -135,7 +136,7 @@ def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
         wait_until(lambda command=command: "no progress" in run_command(*command).stderr, 180)
         wait_until(lambda: len(set(re.findall(attempts, cluster.coordinator.read_log()))) == 4)
     cluster.restart()
-    cluster.resize(4)
+    finish_resize(4)
     # The first node may have all parts of one shard, which any division restores.
     cluster.execute(LATE_INSERT)
     lose_disk(cluster.data_nodes[1])
@@ -145,24 +146,31 @@ def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
     assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
 
 
-def test_table_with_an_unknown_division_is_named_before_any_change(start_cluster):
+def test_abandoned_split_into_fewer_parts_is_not_repeated(start_cluster):
+    cluster = start_cluster(1, max_node_count=4)
+    recover_after_abandoned_split(cluster, cluster.resize)
+
+
+def test_abandoned_split_of_an_earlier_release_is_not_repeated(start_cluster):
+    cluster = start_cluster(1, VERSION_6, max_node_count=4)
+    recover_after_abandoned_split(cluster, partial(resize_and_upgrade, cluster))
+
+
+def test_table_with_an_unknown_division_is_recovered_without_force(start_cluster):
     cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
     cluster.execute("ALTER TABLE notes DROP COLUMN key")
     disks = copy_disks(cluster)
     resize_and_upgrade(cluster)
     return_with_unsplit_disk(cluster, disks)
-    result = run_command(cluster, "recover-shard", "--accept-data-loss")
+    result = run_command(cluster, "recover-shard")
     assert result.returncode == 1
-    assert "nothing was changed" in result.stderr
-    assert ": postgres.public.notes;" in result.stderr
+    assert "may also return from other shards" in result.stdout
     assert cluster.execute(PLANS) == [("needs acceptance", "old disk")]
-    result = run_command(cluster, "recover-shard", "--accept-data-loss", "--force")
-    assert result.returncode == 0
-    assert "may lose or duplicate older rows" in result.stdout
+    accept_data_loss(cluster)
     assert cluster.fetch_value("SELECT sum(amount) FROM facts") == FACT_COUNT
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 6 records no split")
 def test_split_by_an_earlier_release_is_repeated(start_cluster):
     cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
     cluster.execute("ALTER TABLE notes DROP COLUMN key")
@@ -172,6 +180,33 @@ def test_split_by_an_earlier_release_is_repeated(start_cluster):
     return_with_unsplit_disk(cluster, disks)
     repeat_acceptance(cluster, "--force")
     assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
+def test_unrecorded_split_keeps_small_tables_and_the_changes_of_other_shards(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    # A split by origin puts all rows that a shard has of these tables into one part.
+    small_tables = [f"small_{index}" for index in range(3)]
+    for table in small_tables:
+        cluster.execute(f"CREATE TABLE {table} (key int PRIMARY KEY, id int)")
+        cluster.execute(f"INSERT INTO {table} SELECT n, n FROM generate_series(1, 100) n")
+    disks = copy_disks(cluster)
+    for table in ("notes", *small_tables):
+        cluster.execute(f"ALTER TABLE {table} DROP COLUMN key")
+        cluster.execute(f"VACUUM {table}")
+    resize_and_upgrade(cluster)
+    cluster.execute("DELETE FROM notes WHERE id % 3 = 0")
+    cluster.execute("UPDATE notes SET id = -id WHERE id % 3 = 1")
+    cluster.execute("VACUUM notes")
+    return_with_unsplit_disk(cluster, disks)
+    accept_data_loss(cluster)
+    for table in small_tables:
+        assert cluster.execute(f"SELECT count(*), count(DISTINCT id) FROM {table}") == [(100, 100)]
+    kept_ids = cluster.execute("SELECT abs(id) FROM notes WHERE id % 3 <> 0 ORDER BY 1")
+    assert kept_ids == [(n,) for n in range(1, ROW_COUNT + 1) if n % 3 != 0]
+    # Only the recovered shards lack the two commits. A third of the rows had each change.
+    returned_count = cluster.fetch_value("SELECT count(*) FROM notes WHERE id % 3 = 0")
+    reverted_count = cluster.fetch_value("SELECT count(*) FROM notes WHERE id % 3 = 1")
+    assert 0 < returned_count < 1.15 * reverted_count
 
 
 def test_dropped_column_needs_no_force_without_a_split(cluster):

@@ -177,35 +177,39 @@ bool may_repeat_unrecorded_split(const LostShard& shard, CoordinatorClient& coor
 }
 
 // An unrecorded split may have divided a table that lost its distribution column by hash or
-// round-robin, and the catalog does not show which column that was. Throws if a table may be such a
-// one.
-void check_dropped_columns(const ClusterConfig& config, const NodeConfig& coordinator_node) {
+// round-robin, and the catalog does not show which column that was. Returns the descriptions of the
+// tables that may be such ones, in hex.
+std::string describe_ambiguous_storages(const ClusterConfig& config,
+                                        const NodeConfig& coordinator_node, bool is_forced) {
   constexpr char kQuery[] = R"(
-      SELECT format('%I.%s', current_database(), (pg_identify_object(
-                    'pg_class'::regclass, table_name, 0)).identity)
+      SET lock_timeout = '5s';
+      SELECT string_agg(encode(mpp.describe_storage(table_name), 'hex'), '')
       FROM mpp.tables
       WHERE placement = 'round-robin'
-        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_name AND attisdropped)
-      ORDER BY 1)";
-  for (const auto& row : connect_to_node(config, coordinator_node)
-                             .execute_statement("SELECT datname FROM pg_database WHERE NOT "
-                                                "datallowconn AND datname <> 'template0' AND "
-                                                "datconnlimit <> -2")) {
-    throw_error(
-        "nothing was changed, because database \"{}\" allows no connections, so its round-robin "
-        "tables cannot be checked for dropped columns; set ALLOW_CONNECTIONS, or add --force",
-        row[0]);
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_name AND attisdropped))";
+  std::string descriptions;
+  for (const auto& row :
+       connect_to_node(config, coordinator_node)
+           .execute_statement("SELECT datname, datallowconn FROM pg_database "
+                              "WHERE datname <> 'template0' AND datconnlimit <> -2")) {
+    const std::string& name = row[0];
+    try {
+      if (row[1] == "f") throw_error("database \"{}\" allows no connections", name);
+      Connection database =
+          connect_to_node(config, coordinator_node, ConnectOptions().timeout_seconds, name.c_str());
+      if (database.fetch_value("SELECT to_regclass('mpp.tables') IS NOT NULL") == "t")
+        descriptions += database.fetch_value(kQuery);
+    } catch (const std::runtime_error& error) {
+      const std::string message = fmt::format(
+          "the round-robin tables of database \"{}\" cannot be checked for dropped columns, "
+          "so a small one may lose older rows ({})",
+          name, error.what());
+      if (!is_forced)
+        throw_error("nothing was changed, because {}; remove that cause, or add --force", message);
+      fmt::print("Because of --force, the recovery continues although {}.\n", message);
+    }
   }
-  std::vector<std::string> table_names;
-  visit_databases(config, coordinator_node, false, [&](Connection& database) {
-    for (const auto& row : database.execute_statement(kQuery)) table_names.push_back(row[0]);
-  });
-  if (table_names.empty()) return;
-  throw_error(
-      "nothing was changed, because these round-robin tables have a dropped column, and may lose "
-      "or duplicate older rows if an old disk is from before a resize: {}; keep a copy of that "
-      "disk, add --force, and reload those tables afterward",
-      absl::StrJoin(table_names, ", "));
+  return descriptions;
 }
 
 // A recovered shard still has the tables whose drop it has lost.
@@ -274,15 +278,18 @@ void recover_shards(const Options& options) {
   });
   if (may_repeat_splits) {
     fmt::print(
-        "If an old disk is from before a resize by release 0.3.0 or earlier, a round-robin table "
-        "may lose or duplicate older rows if its distribution column was dropped, or if the number "
-        "of nodes changed again "
-        "during that resize.\n");
+        "If an old disk is from before a resize by release 0.3.0 or earlier, rows that were "
+        "deleted "
+        "from a round-robin table since then may also return from other shards.\n");
   }
   std::fflush(stdout);
   for (const LostShard& plan : plans) check_acceptance(plan, options);
-  if (may_repeat_splits && !options.is_forced)
-    check_dropped_columns(config, coordinator.get_node());
+  // This precedes each acceptance, because a restart of the coordinator discards the list.
+  const std::string preparation =
+      may_repeat_splits ? fmt::format("SELECT mpp.set_ambiguous_storages(decode('{}', 'hex')); ",
+                                      describe_ambiguous_storages(config, coordinator.get_node(),
+                                                                  options.is_forced))
+                        : "";
 
   // The activation of an old disk, or the verification of the files, can reveal a larger loss.
   std::vector<LostShard> changed_plans;
@@ -293,12 +300,19 @@ void recover_shards(const Options& options) {
       if (!shard.needs_acceptance()) continue;
       choose_source(shard, options.source_node_names);
       if (std::ranges::any_of(plans, std::bind_front(&LostShard::is_covered_by, &shard))) {
-        coordinator.execute_statement(shard.make_acceptance_statement(), deadline);
+        coordinator.execute_statement(preparation + shard.make_acceptance_statement(), deadline);
       } else if (std::ranges::none_of(plans, std::bind_front(&LostShard::awaits_node_of, &shard))) {
         changed_plans.push_back(shard);
       }
     }
-    return shards.size() == changed_plans.size();
+    if (changed_plans.empty()) return shards.empty();
+    // The sibling of a waiting shard may be one whose plan has changed.
+    const size_t waiting_count = std::ranges::count_if(shards, [&](const LostShard& shard) {
+      return !shard.needs_acceptance() &&
+             fetch_flag(coordinator,
+                        fmt::format("SELECT mpp.awaits_sibling_shard({})", shard.shard), deadline);
+    });
+    return shards.size() == changed_plans.size() + waiting_count;
   };
   if (!wait_until(advance_recovery, deadline)) {
     throw_error(

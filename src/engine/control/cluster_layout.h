@@ -59,6 +59,9 @@ struct ClusterLayout {
   uint32_t cluster_version = 0;
   // The splits since cluster version 7, the oldest first.
   std::vector<SplitRecord> splits;
+  // The round-robin tables that had a dropped column when a data loss was accepted. A split without
+  // a record may have divided them by hash or by origin. Ascending.
+  std::vector<StorageId> ambiguous_storage_ids;
 
   bool operator==(const ClusterLayout&) const = default;
 };

@@ -74,6 +74,8 @@ struct LostShard {
   bool is_damaged = false;
   // The shard descends from a split that has no SplitRecord.
   bool has_unrecorded_split = false;
+  // The accepted recovery repeats such a split, and waits for another lost part of it.
+  bool awaits_sibling = false;
 
   bool operator==(const LostShard&) const = default;
 };

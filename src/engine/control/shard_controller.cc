@@ -162,7 +162,8 @@ bool ShardController::try_mark_stale(ShardId shard_id, ReplicaLocation replica, 
   return true;
 }
 
-void ShardController::accept_data_loss(const LostShard& plan) {
+void ShardController::accept_data_loss(const LostShard& plan,
+                                       std::span<const StorageId> ambiguous_storage_ids) {
   const Shard* shard = editor_.get_next().map.find_shard(plan.shard_id);
   if (shard == nullptr || plan.state != RecoveryState::kNeedsAcceptance ||
       editor_.get_published().cluster_version < kVerifiedRecoveryVersion)
@@ -170,7 +171,13 @@ void ShardController::accept_data_loss(const LostShard& plan) {
   std::optional<LostShard> current_plan = plan_recovery(editor_.get_next(), *shard);
   if (current_plan && contains_node(current_plan->alternative_nodes, plan.node_index))
     current_plan->node_index = plan.node_index;
-  if (current_plan == plan) recovery_.accept_data_loss(*shard, plan);
+  if (current_plan != plan) return;
+  const std::vector<StorageId>& known_ids = editor_.get_next().ambiguous_storage_ids;
+  std::set<StorageId> storage_ids(known_ids.begin(), known_ids.end());
+  storage_ids.insert(ambiguous_storage_ids.begin(), ambiguous_storage_ids.end());
+  if (storage_ids.size() > known_ids.size())
+    editor_.edit_layout().ambiguous_storage_ids.assign(storage_ids.begin(), storage_ids.end());
+  recovery_.accept_data_loss(*shard, plan);
 }
 
 std::optional<LostShard> ShardController::plan_recovery(const ClusterLayout& layout,

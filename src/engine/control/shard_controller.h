@@ -34,7 +34,9 @@ class ShardController {
   // Lets the recovery of a lost shard lose commits. Has no effect unless `plan` is still the
   // shard's entry in ControlSummary::lost_shards, with the state kNeedsAcceptance. Its `node_index`
   // may be replaced by one of its `alternative_nodes`. Has none before kVerifiedRecoveryVersion.
-  void accept_data_loss(const LostShard& plan);
+  // `ambiguous_storage_ids` are added to those of the layout.
+  void accept_data_loss(const LostShard& plan,
+                        std::span<const StorageId> ambiguous_storage_ids = {});
   // Repeats the failed jobs without further delay. Until the cluster is balanced, jobs then hold
   // back writers for as long as they need.
   void retry_jobs();

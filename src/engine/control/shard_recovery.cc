@@ -68,6 +68,50 @@ bool ShardRecovery::has_lossless_source(const Shard& shard, NodeIndex node_index
   return source && source->is_lossless();
 }
 
+std::optional<SiblingReplica> ShardRecovery::find_readable_replica(const Shard& shard) const {
+  std::optional<SiblingReplica> result;
+  for (const ReplicaLocation replica : shard.replicas) {
+    const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
+    const ReplicaStatus* status = node.is_answering() ? node.find_replica(shard.id) : nullptr;
+    if (status == nullptr || status->replica.replica_id != replica.replica_id ||
+        !status->is_complete)
+      continue;
+    result = {replica.node_index, status->replica};
+    if (!status->is_damaged) break;
+  }
+  return result;
+}
+
+// A recovery takes the rows that may be its own and that no sibling has. Two such recoveries could
+// take the same row, so they run in turn, from the smallest source to the largest.
+std::optional<std::vector<SiblingReplica>> ShardRecovery::list_siblings(
+    const Shard& shard, const Source& source) const {
+  const ClusterLayout& layout = editor_.get_next();
+  const auto get_order = [&](const Shard& part, const Source& part_source) {
+    const BucketRange range = layout.bucket_ranges[part_source.splits.front().source.shard_id];
+    return std::pair(range.end - range.begin, part.id);
+  };
+  const ShardReplica source_replica = source.splits.front().source;
+  const BucketRange range = layout.bucket_ranges[source_replica.shard_id];
+  std::vector<SiblingReplica> siblings;
+  for (const Shard& other : layout.map.shards) {
+    if (other.id == shard.id || other.buckets.end <= range.begin ||
+        range.end <= other.buckets.begin)
+      continue;
+    if (jobs_.has_job(JobKind::kRecovery, other.id)) return std::nullopt;
+    if (std::optional<SiblingReplica> sibling = find_readable_replica(other)) {
+      sibling->has_same_history = other.min_replica_id <= source_replica.replica_id;
+      siblings.push_back(*sibling);
+      continue;
+    }
+    const Source other_source = find_source(other, other.get_leader_node()).value_or(Source());
+    if (!other.is_fenced() || !other_source.has_unrecorded_split() ||
+        get_order(other, other_source) < get_order(shard, source))
+      return std::nullopt;
+  }
+  return siblings;
+}
+
 // Only its activation shows what an old disk has, and only the recovery verifies the files.
 bool ShardRecovery::is_accepted(const Shard& shard, NodeIndex node_index,
                                 const Source& source) const {
@@ -149,6 +193,8 @@ LostShard ShardRecovery::plan_recovery(const Shard& shard,
     plan.source = RecoverySource::kNone;
     plan.alternative_nodes.clear();
   }
+  plan.awaits_sibling = plan.state == RecoveryState::kRecovering &&
+                        best_source.has_unrecorded_split() && !list_siblings(shard, best_source);
   if (!best_rank) plan.state = std::min(find_state(shard, {}), RecoveryState::kWaiting);
   return plan;
 }
@@ -161,20 +207,28 @@ void ShardRecovery::start_recovery(const Shard& shard, const LostShard& plan) {
       !jobs_.may_start(JobKind::kRecovery, shard.id, plan.node_index)) {
     return;
   }
-  Source source = find_source(shard, plan.node_index).value_or(Source());
+  const Source source = find_source(shard, plan.node_index).value_or(Source());
   const bool has_replica = source.status != nullptr && !source.is_unsplit;
   const bool is_leader_up = monitor_.get_node(shard.get_leader_node()).connection.is_up;
-  jobs_.start_job(
-      {.kind = JobKind::kRecovery,
-       .shard_id = shard.id,
-       .node_index = plan.node_index,
-       .recovery = {.source_replica_id = has_replica ? source.status->replica.replica_id : 0,
-                    .verifies_files =
-                        !source.is_damaged() && can_send_current_format(plan.node_index),
-                    .forgotten_gxids = std::move(source.forgotten_gxids),
-                    .splits = std::move(source.splits)},
-       .is_takeover = !shard.is_fenced() && is_leader_up,
-       .lost_shard = shard});
+  RecoverReplica request{
+      .source_replica_id = has_replica ? source.status->replica.replica_id : 0,
+      .verifies_files = !source.is_damaged() && can_send_current_format(plan.node_index),
+      .forgotten_gxids = source.forgotten_gxids,
+      .splits = source.splits};
+  if (source.has_unrecorded_split()) {
+    std::optional<std::vector<SiblingReplica>> siblings = list_siblings(shard, source);
+    if (!siblings) return;
+    const ClusterLayout& layout = editor_.get_next();
+    request.possible_splits = list_possible_splits(layout, request.get_source().shard_id, shard.id);
+    request.siblings = std::move(*siblings);
+    request.ambiguous_storage_ids = layout.ambiguous_storage_ids;
+  }
+  jobs_.start_job({.kind = JobKind::kRecovery,
+                   .shard_id = shard.id,
+                   .node_index = plan.node_index,
+                   .recovery = std::move(request),
+                   .is_takeover = !shard.is_fenced() && is_leader_up,
+                   .lost_shard = shard});
 }
 
 void ShardRecovery::accept_data_loss(const Shard& shard, const LostShard& plan) {

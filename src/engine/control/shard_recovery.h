@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "engine/control/control_summary.h"
 #include "engine/control/job_runner.h"
 
@@ -43,6 +45,9 @@ class ShardRecovery {
 
     [[nodiscard]] bool is_damaged() const { return status != nullptr && status->is_damaged; }
     [[nodiscard]] bool is_complete() const { return status != nullptr && status->is_complete; }
+    [[nodiscard]] bool has_unrecorded_split() const {
+      return !std::ranges::all_of(splits, &SplitReplica::is_recorded);
+    }
     [[nodiscard]] bool is_lossless() const {
       return kind == RecoverySource::kCurrentReplica && !is_damaged();
     }
@@ -61,6 +66,11 @@ class ShardRecovery {
   [[nodiscard]] std::optional<Source> find_source(const Shard& shard, NodeIndex node_index) const;
   // Returns the node's newest replica from before the shard was split off, preferring intact ones.
   [[nodiscard]] Source find_unsplit_source(const Shard& shard, NodeIndex node_index) const;
+  // Returns the other shards that descend from `source`, except those whose recoveries follow this
+  // one. Returns nullopt while another of them is unavailable. Precondition: `source` has splits.
+  [[nodiscard]] std::optional<std::vector<SiblingReplica>> list_siblings(
+      const Shard& shard, const Source& source) const;
+  [[nodiscard]] std::optional<SiblingReplica> find_readable_replica(const Shard& shard) const;
   // Returns whether a recovery from the node's `source` loses at most what has been accepted.
   [[nodiscard]] bool is_accepted(const Shard& shard, NodeIndex node_index,
                                  const Source& source) const;

@@ -29,26 +29,34 @@ std::vector<SplitPart> find_parts(std::span<const BucketRange> ranges, BucketRan
   return parts;
 }
 
-// The parent is the smallest shard that has a division with this part.
-std::optional<SplitReplica> infer_last_split(std::span<const BucketRange> ranges,
-                                             ShardId shard_id) {
+// Returns the divisions of larger shards that have this part.
+std::vector<SplitReplica> list_allocated_splits(std::span<const BucketRange> ranges,
+                                                ShardId shard_id) {
   const BucketRange range = ranges[shard_id];
-  std::optional<SplitReplica> split;
+  std::vector<SplitReplica> splits;
   for (size_t parent_id = 0; parent_id < ranges.size(); ++parent_id) {
     const BucketRange parent = ranges[parent_id];
-    if (!is_proper_subrange(range, parent) ||
-        (split && count_buckets(ranges[split->source.shard_id]) <= count_buckets(parent)))
-      continue;
+    if (!is_proper_subrange(range, parent)) continue;
     // The sizes of the parts differ by at most one bucket.
     for (size_t part_count = std::max(count_buckets(parent) / (count_buckets(range) + 1), 2U);
          part_count <= count_buckets(parent) &&
          count_buckets(parent) / part_count + 1 >= count_buckets(range);
          ++part_count) {
       if (auto parts = find_parts(ranges, parent, part_count, range); !parts.empty())
-        split = {{static_cast<ShardId>(parent_id)}, std::move(parts)};
+        splits.push_back({{static_cast<ShardId>(parent_id)}, std::move(parts)});
     }
   }
-  return split;
+  return splits;
+}
+
+// The parent is the smallest shard that has a division with this part.
+std::optional<SplitReplica> infer_last_split(std::span<const BucketRange> ranges,
+                                             ShardId shard_id) {
+  const std::vector<SplitReplica> splits = list_allocated_splits(ranges, shard_id);
+  if (splits.empty()) return std::nullopt;
+  return std::ranges::min(splits, {}, [&](const SplitReplica& split) {
+    return std::pair(count_buckets(ranges[split.source.shard_id]), -std::ssize(split.parts));
+  });
 }
 
 // Returns the record of the split that has made the shard, or null.
@@ -142,6 +150,22 @@ std::vector<SplitReplica> list_splits(const ClusterLayout& layout, ShardReplica 
   }
   splits.front().source = source;
   return splits;
+}
+
+std::vector<std::vector<SplitReplica>> list_possible_splits(const ClusterLayout& layout,
+                                                            ShardId source_id, ShardId shard_id) {
+  if (shard_id == source_id) return {{}};
+  const std::vector<BucketRange>& ranges = layout.bucket_ranges;
+  if (!is_proper_subrange(ranges.at(shard_id), ranges.at(source_id))) return {};
+  const std::optional<SplitReplica> last_split = find_last_split(layout, shard_id);
+  std::vector<std::vector<SplitReplica>> sequences;
+  for (const SplitReplica& split : last_split && last_split->is_recorded
+                                       ? std::vector{*last_split}
+                                       : list_allocated_splits(ranges, shard_id)) {
+    for (auto& earlier_splits : list_possible_splits(layout, source_id, split.source.shard_id))
+      sequences.emplace_back(std::move(earlier_splits)).push_back({split.source, split.parts});
+  }
+  return sequences;
 }
 
 }  // namespace mpp

@@ -19,6 +19,11 @@ void record_split(ClusterLayout& layout, ShardId source_id, std::span<const Spli
 std::vector<SplitReplica> list_splits(const ClusterLayout& layout, ShardReplica source,
                                       ShardId shard_id);
 
+// Returns every sequence of splits that may have made the shard `shard_id` from `source_id`. The
+// bucket ranges of an abandoned split equal those of a real one. No result has a replica id.
+std::vector<std::vector<SplitReplica>> list_possible_splits(const ClusterLayout& layout,
+                                                            ShardId source_id, ShardId shard_id);
+
 // Returns whether `replica` was made by a split that was not published. It may have other rows of
 // the round-robin tables than its shard.
 bool is_abandoned_part(const ClusterLayout& layout, ShardReplica replica);

@@ -10,6 +10,7 @@
 #include "engine/replication/replica_manifest.h"
 #include "engine/replication/salvage_cleanup.h"
 #include "engine/replication/segment_repair.h"
+#include "engine/replication/unrecorded_split.h"
 
 namespace mpp {
 namespace {
@@ -240,9 +241,12 @@ void ReplicaService::recover_replica(const Requester& requester, RecoverReplica 
   if (omits_damaged_files)
     omit_damaged_segments(image, request.splits.front(),
                           list_damaged_file_names(environment_.files));
-  image = extract_recovered_image(
-      std::move(image), request, environment_.builder,
-      std::bind_front(&StagingArea::get_or_make_entry, &staging_, request.replica));
+  const auto cache = std::bind_front(&StagingArea::get_or_make_entry, &staging_, request.replica);
+  std::vector<TableImage> attributed_tables =
+      extract_attributed_tables(environment_, request, image, cache,
+                                [&] { environment_.replies.check_is_current(requester); });
+  image = extract_recovered_image(std::move(image), request, environment_.builder, cache);
+  std::ranges::move(attributed_tables, std::back_inserter(image.tables));
   NewReplicas replicas;
   if (!request.is_preparation) replicas.emplace_back(request.replica, std::move(image));
   finish_round(requester, std::move(replicas), {});

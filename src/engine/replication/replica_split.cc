@@ -8,9 +8,6 @@
 namespace mpp {
 namespace {
 
-// Runs of consecutive row ids take less space than alternating ones.
-constexpr RowId kRoundRobinRunLength = 64;
-
 // Returns the ascending positions of each part's rows.
 std::vector<std::vector<uint32_t>> assign_rows(const NumberedRows& rows,
                                                const SegmentDesign& design,
@@ -19,11 +16,8 @@ std::vector<std::vector<uint32_t>> assign_rows(const NumberedRows& rows,
   if (design.distribution_columns.empty()) {
     // All versions of a row have one origin, so they stay in one shard.
     const RowId* origins = rows.find_column(kOriginColumn)->get_values<RowId>();
-    for (uint32_t row = 0; row < rows.batch.row_count; ++row) {
-      const uint64_t hash = hash_integer(hash_integer(origins[row] / kRoundRobinRunLength) +
-                                         parts[0].replica.shard_id);
-      positions[hash % parts.size()].push_back(row);
-    }
+    for (uint32_t row = 0; row < rows.batch.row_count; ++row)
+      positions[find_part_by_origin(origins[row], parts)].push_back(row);
     return positions;
   }
   std::vector<Vector> keys;
@@ -122,16 +116,36 @@ SegmentParts compute_row_digests(const SegmentImage& source, const SegmentParts&
   return results;
 }
 
-// The next version of a deleted row may have another key, and so be in another part. A writer that
-// took such a row for deleted would lose its update.
+}  // namespace
+
+size_t find_part_by_origin(RowId origin, std::span<const SplitPart> parts) {
+  return hash_integer(hash_integer(origin / kRoundRobinRunLength) + parts[0].replica.shard_id) %
+         parts.size();
+}
+
+size_t find_next_part(std::span<const SplitReplica> splits, size_t index, ShardId shard_id) {
+  const ShardId part_id = index + 1 < splits.size() ? splits[index + 1].source.shard_id : shard_id;
+  const std::vector<SplitPart>& parts = splits[index].parts;
+  return std::ranges::find(parts, part_id,
+                           [](const SplitPart& each) { return each.replica.shard_id; }) -
+         parts.begin();
+}
+
+NumberedRows read_stored_rows(const StoredSegment& stored, std::span<const uint32_t> positions) {
+  NumberedRows rows{.batch = {.row_count = static_cast<uint32_t>(positions.size())}};
+  for (const ColumnSchema& column : stored.segment->get_columns()) {
+    rows.add_column(column.column_number,
+                    flatten_vector(stored.segment->read_rows(column, positions)));
+  }
+  return rows;
+}
+
 RowVersions mark_deletions_as_moves(const RowVersions& source) {
   RowVersions versions = source;
   if (const auto& deleted = source.get_deleted_positions())
     versions.add_deletions(source.get_deletions(), *deleted - source.get_dead_positions());
   return versions;
 }
-
-}  // namespace
 
 RowVersions select_versions(const RowVersions& source, uint32_t source_row_count,
                             const PositionSet& positions) {
@@ -214,13 +228,8 @@ ReplicaImage extract_recovered_image(ReplicaImage source, const RecoverReplica& 
                                      const SegmentBuilder& builder, SegmentPartCache cache) {
   const std::vector<SplitReplica>& splits = request.splits;
   for (size_t index = 0; index < splits.size(); ++index) {
-    const ShardId part_id =
-        (index + 1 < splits.size() ? splits[index + 1].source : request.replica).shard_id;
-    const std::vector<SplitPart>& parts = splits[index].parts;
-    const auto part = std::ranges::find(
-        parts, part_id, [](const SplitPart& each) { return each.replica.shard_id; });
     SplitImages result = split_image(source, splits[index], builder, cache, [](uint64_t) {});
-    source = std::move(result.images.at(part - parts.begin()));
+    source = std::move(result.images.at(find_next_part(splits, index, request.replica.shard_id)));
   }
   return source;
 }

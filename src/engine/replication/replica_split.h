@@ -11,6 +11,15 @@
 
 namespace mpp {
 
+// A division by origin keeps runs of this many consecutive origins together, which take less space
+// than alternating ones.
+inline constexpr RowId kRoundRobinRunLength = 64;
+
+// Returns the index of the part to which a division by origin assigns a row.
+size_t find_part_by_origin(RowId origin, std::span<const SplitPart> parts);
+// Returns the index of the part of splits[index] that is the next split's source, or `shard_id`.
+size_t find_next_part(std::span<const SplitReplica> splits, size_t index, ShardId shard_id);
+
 // The rows of a source segment that belong to a new replica.
 struct SegmentPart {
   // Has those rows in the same order. Null if there are none.
@@ -52,6 +61,13 @@ void omit_damaged_segments(ReplicaImage& source, SplitReplica& request,
 // shard. Throws Error.
 ReplicaImage extract_recovered_image(ReplicaImage source, const RecoverReplica& request,
                                      const SegmentBuilder& builder, SegmentPartCache cache);
+
+// Returns all stored columns of the rows at the ascending `positions`. Throws Error.
+NumberedRows read_stored_rows(const StoredSegment& stored, std::span<const uint32_t> positions);
+
+// The next version of a deleted row may have another key, and so be in another part. A writer that
+// took such a row for deleted would lose its update.
+RowVersions mark_deletions_as_moves(const RowVersions& source);
 
 // Returns the stamps of the rows at `positions`, renumbered from 0.
 RowVersions select_versions(const RowVersions& source, uint32_t source_row_count,

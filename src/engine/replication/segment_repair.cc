@@ -15,13 +15,7 @@ namespace {
 // Returns the rows of the segment that have one of `row_ids`. Throws Error.
 NumberedRows read_matching_rows(const StoredSegment& stored, const RowIdSet& row_ids) {
   const std::vector<uint32_t> positions = row_ids.find_by_row_id(stored);
-  if (positions.empty()) return {};
-  NumberedRows rows{.batch = {.row_count = static_cast<uint32_t>(positions.size())}};
-  for (const ColumnSchema& column : stored.segment->get_columns()) {
-    rows.add_column(column.column_number,
-                    flatten_vector(stored.segment->read_rows(column, positions)));
-  }
-  return rows;
+  return positions.empty() ? NumberedRows() : read_stored_rows(stored, positions);
 }
 
 // Collects rows by their ids from any segments.

@@ -125,7 +125,8 @@ void ShardControl::apply_session_requests() {
     // mppctl repeats the request, which has no effect until then.
     if (get_cluster_version() < kVerifiedRecoveryVersion)
       controller_.raise_cluster_version(find_running_cluster_version());
-    controller_.accept_data_loss(state.accepted_loss.read_value());
+    controller_.accept_data_loss(state.accepted_loss.read_value(),
+                                 state.ambiguous_storage_ids.read_value());
   }
   if (const uint64_t version = state.requested_nodes.get_version();
       version != applied_nodes_version_ &&

@@ -21,6 +21,7 @@ extern "C" {
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "varatt.h"
 }
 
 namespace mpp {
@@ -141,11 +142,20 @@ void accept_data_loss(int32_t shard_number, std::string_view node_name, std::str
   }
 }
 
-bool has_unrecorded_split(int32_t shard_number) {
+// Returns a default value if the shard is not lost.
+LostShard find_lost_shard(int32_t shard_number) {
   const ControlSummary summary = get_control_state().summary.read_value();
-  return std::ranges::any_of(summary.lost_shards, [&](const LostShard& lost) {
-    return get_shard_number(lost.shard_id) == shard_number && lost.has_unrecorded_split;
-  });
+  for (const LostShard& lost : summary.lost_shards) {
+    if (get_shard_number(lost.shard_id) == shard_number) return lost;
+  }
+  return {};
+}
+
+void set_ambiguous_storages(std::string_view descriptions) {
+  std::vector<StorageId> storage_ids;
+  for (ByteReader reader(descriptions); !reader.get_remaining_bytes().empty();)
+    storage_ids.push_back(reader.read<StorageDistribution>().storage_id);
+  get_control_state().ambiguous_storage_ids.write_value(storage_ids);
 }
 
 bool announce_node_stop(uint32_t node_index) {
@@ -216,7 +226,24 @@ Datum mpp_accept_data_loss(PG_FUNCTION_ARGS) {
 
 PG_FUNCTION_INFO_V1(mpp_has_unrecorded_split);
 Datum mpp_has_unrecorded_split(PG_FUNCTION_ARGS) {
-  PG_RETURN_BOOL(mpp::call_cpp([&] { return mpp::has_unrecorded_split(PG_GETARG_INT32(0)); }));
+  PG_RETURN_BOOL(
+      mpp::call_cpp([&] { return mpp::find_lost_shard(PG_GETARG_INT32(0)).has_unrecorded_split; }));
+}
+
+PG_FUNCTION_INFO_V1(mpp_awaits_sibling_shard);
+Datum mpp_awaits_sibling_shard(PG_FUNCTION_ARGS) {
+  PG_RETURN_BOOL(
+      mpp::call_cpp([&] { return mpp::find_lost_shard(PG_GETARG_INT32(0)).awaits_sibling; }));
+}
+
+PG_FUNCTION_INFO_V1(mpp_set_ambiguous_storages);
+Datum mpp_set_ambiguous_storages(PG_FUNCTION_ARGS) {
+  mpp::lock_control_requests();
+  bytea* descriptions = PG_GETARG_BYTEA_PP(0);
+  mpp::call_cpp([&] {
+    mpp::set_ambiguous_storages({VARDATA_ANY(descriptions), VARSIZE_ANY_EXHDR(descriptions)});
+  });
+  PG_RETURN_VOID();
 }
 
 PG_FUNCTION_INFO_V1(mpp_announce_node_stop);

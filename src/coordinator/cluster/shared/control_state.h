@@ -43,6 +43,8 @@ struct ControlState {
   // Set after `accepted_loss` was written, and reset by the dispatcher.
   std::atomic<bool> is_data_loss_accepted = false;
   SharedMessage<LostShard> accepted_loss;
+  // For that acceptance; see ClusterLayout.
+  SharedMessage<std::vector<StorageId>> ambiguous_storage_ids;
   // The operator lets fewer than half of the listed nodes continue. Reset by the dispatcher.
   std::atomic<bool> is_minority_accepted = false;
   std::atomic<bool> are_storages_upgraded = false;
