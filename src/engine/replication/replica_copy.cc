@@ -67,7 +67,8 @@ std::optional<ReplicaRecord> CopyRound::find_old_replica() const {
 }
 
 // The old replica has missed DROP TABLE, so the next attempt would lack the space that it has
-// freed.
+// freed. Precondition: `manifest` is that of a last round. An earlier one omits a table whose first
+// commit the source has not settled, and the old replica may be needed for a recovery.
 void CopyRound::erase_dropped_tables(const ReplicaManifest& manifest) {
   std::set<StorageId> storage_ids;
   for (const TableManifest& table : manifest.tables)
@@ -236,7 +237,15 @@ std::optional<ReplicaImage> CopyRound::import_manifest(const ReplicaManifest& ma
     if (error.get_info().sqlstate != sqlstate::kDiskFull) throw;
     // The staged files would keep the disk full for the writes and for the copies that fit.
     staging_.discard_build(request_.replica);
-    erase_dropped_tables(manifest);
+    PeerClient& peers = environment_.peers;
+    const GetReplicaManifest settled_request{
+        {request_.replica.shard_id, request_.source.replica_id}, /*is_last_round=*/true};
+    try {
+      erase_dropped_tables(peers.await_reply<ReplicaManifest>(
+          peers.send_request(request_.source.node_index, settled_request)));
+    } catch (const Error&) {
+      // The operator needs the first error, and the next attempt repeats this request.
+    }
     throw;
   }
 }

@@ -58,6 +58,24 @@ TEST_F(ReplicaServiceTest, CopyWithEightThreadsFetchesEachSegmentOnce) {
   expect_same_rows(spare, take_snapshot());
 }
 
+TEST_F(ReplicaServiceTest, CopyToAFullDiskKeepsATableWhoseFirstCommitTheSourceHasNotSettled) {
+  insert_and_commit(make_accounts(0, 500));
+  schema = follower.schema = make_account_schema(schema.storage_id + 1);
+  const TransactionContext transaction = begin();
+  insert(transaction, {{1, 0}});
+  prepare_on_both(transaction);
+  follower.settle(transaction, true);
+  follower.call<SynchronizeNodeReply>(SynchronizeNode{{.epoch_id = 1}, {take_snapshot()}});
+  follower.options.reserved_disk_bytes = uint64_t{1} << 60;
+  follower.restart();
+  const uint64_t copy = follower.send_request(CopyReplica{{0, 2}, {0, 1}});
+  wait_until([&] { return has_reply(0) || follower.has_reply(copy); });
+  settle(transaction, true);
+  EXPECT_EQ(get_sqlstate([&] { follower.await_reply<ReplicaBuildReply>(copy); }),
+            sqlstate::kDiskFull);
+  expect_same_rows(follower, take_snapshot());
+}
+
 TEST_F(ReplicaServiceTest, LastRoundWaitsForTheOutcomesOfPreparedTransactions) {
   const TransactionContext transaction = begin();
   insert(transaction, {{1, 0}});
