@@ -18,7 +18,6 @@
 #include "coordinator/access/statement_snapshot.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/logical_decoding.h"
-#include "coordinator/catalog/reported_sizes.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/coordinator.h"
@@ -119,8 +118,7 @@ bool needs_function_hook(Oid function_oid) {
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
-         is_page_function(function_oid) || may_read_ctid(function_oid) ||
-         is_guarded_function(function_oid);
+         is_page_function(function_oid) || is_guarded_function(function_oid);
 }
 
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
@@ -166,9 +164,7 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
   return plan_with_replay_exemption(query, [&] {
     return plan_with_current_storages(query, [&](Query* current_query) {
       return plan_with_consistent_members(current_query, [&](Query* attempted_query) {
-        return plan_in_ctid_scope([&] {
-          return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
-        });
+        return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
       });
     });
   });
@@ -178,6 +174,7 @@ void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
                        RelOptInfo* relation) {
   call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
   refuse_unexpanded_view(*root->parse, static_cast<int>(relation->relid));
+  guard_inlined_ctid_conditions(root, *relation);
   hide_index_scans(relation_oid, relation);
   hide_current_constraints(*root->parse, relation_oid, relation);
   if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid, relation);
@@ -445,7 +442,6 @@ void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_
 void initialize_statements() {
   initialize_queries();
   initialize_modifications();
-  initialize_reported_sizes();
   initialize_late_renames();
   define_copy_settings();
   define_time_travel_settings();

@@ -209,6 +209,8 @@ struct GetStorageSizes {
   std::vector<StorageId> storage_ids;
   // The shards whose sizes are added up. Empty for all complete replicas of the node.
   std::vector<ShardId> shard_ids;
+  // Since cluster version 7.
+  bool lists_max_locators = false;
 };
 
 struct StorageSize {
@@ -219,6 +221,8 @@ struct StorageSize {
   uint64_t segment_count = 0;
   // Rows that are deleted but not yet removed.
   uint64_t dead_row_count = 0;
+  // With `lists_max_locators`: the highest locator of each shard that has a segment.
+  std::vector<int64_t> max_locators;
 };
 
 struct GetStorageSizesReply {

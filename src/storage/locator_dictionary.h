@@ -9,14 +9,25 @@
 
 namespace mpp {
 
-// Maps row locators, which have 63 bits, to codes that fit into PostgreSQL's ctid.
+// Maps row locators, which have 63 bits, to codes that fit into PostgreSQL's ctid. The bits of a
+// code above kOffsetBits are the block number.
 //
-// While a row id is below 2^33, the code holds the shard id and the row id, and is the same in all
-// dictionaries. A higher row id shares a dictionary entry with its neighbors, and its code is valid
-// only in the dictionary that made it.
+// Clients expect block numbers below the table's size, so the codes are dense without depending on
+// the shard map. The shard ids from each power of two up to the next form a group, which has a
+// range of the offsets in every block, and interleaves the row ids of its shards. If n shards have
+// consecutive ids from 0, a block therefore has over 2,000 / n row ids of each.
+//
+// Such a code is the same in all dictionaries. A row id that would exceed kMaxBlockCount shares a
+// dictionary entry with its neighbors, and its code is valid only in the dictionary that made it.
 class LocatorDictionary {
  public:
   static constexpr int kCodeBits = 47;
+  static constexpr int kOffsetBits = 15;
+  // The range of pg_class.relpages.
+  static constexpr int64_t kMaxBlockCount = INT32_MAX;
+
+  // Returns a limit above the block numbers of `locator` and of the lower row ids of its shard.
+  static int64_t count_blocks(int64_t locator);
 
   // Throws Error if the dictionary is full.
   int64_t encode_locator(int64_t locator);

@@ -19,6 +19,7 @@ TEST(LocatorDictionaryTest, CodesOfAllMagnitudesAreStableAndReversible) {
   }
   for (const auto& [locator, code] : codes) {
     EXPECT_EQ(code >> LocatorDictionary::kCodeBits, 0);
+    EXPECT_LT(code >> LocatorDictionary::kOffsetBits, LocatorDictionary::count_blocks(locator));
     EXPECT_EQ(dictionary.encode_locator(locator), code);
     EXPECT_EQ(dictionary.decode_locator(code), locator);
   }
@@ -28,8 +29,18 @@ TEST(LocatorDictionaryTest, CodeOfSmallRowIdIsValidInEveryDictionary) {
   const int64_t locator = make_row_locator(kReplicatedShardId, (RowId{1} << 33) - 1);
   EXPECT_EQ(LocatorDictionary().decode_locator(LocatorDictionary().encode_locator(locator)),
             locator);
-  const int64_t foreign_code = LocatorDictionary().encode_locator(locator + 1);
+  const int64_t foreign_code = LocatorDictionary().encode_locator(locator + (RowId{1} << 43));
   EXPECT_EQ(get_locator_row_id(LocatorDictionary().decode_locator(foreign_code)), kInvalidRowId);
+}
+
+TEST(LocatorDictionaryTest, BlocksAreDenseForEveryShardCount) {
+  constexpr int64_t kRowCount = 1'000'000;
+  for (ShardId shard_id = 3; shard_id < kReplicatedShardId; ++shard_id) {
+    const int64_t locator = make_row_locator(shard_id, kRowCount);
+    EXPECT_LE(LocatorDictionary::count_blocks(locator) * 2000, kRowCount * (shard_id + 1));
+    EXPECT_EQ(LocatorDictionary().decode_locator(LocatorDictionary().encode_locator(locator)),
+              locator);
+  }
 }
 
 }  // namespace

@@ -11,6 +11,10 @@ from harness.cluster import Cluster
 from harness.node import Node
 from harness.waiting import wait_until
 
+# The id of a row's shard, if that is below 8. Each 2,340 offsets interleave four such shards.
+ROW_OFFSET = "((ctid::text::point)[1]::int - 32769)"
+ROW_SHARD = f"({ROW_OFFSET} / 2340 * 4 + mod({ROW_OFFSET}, 4))"
+
 
 class SqlTarget(Protocol):
     def execute(self, statement: str, node: Node | None = None) -> list[TupleRow]: ...

@@ -1,6 +1,5 @@
 """Another function in the statement does not make a ctid function evaluate excluded values."""
 
-import psycopg
 import pytest
 
 QUERIES = {
@@ -13,24 +12,12 @@ QUERIES = {
     " + get_constant()",
     "wrapper": "SELECT count(price) FROM list_visible_prices() WHERE quantity > 0",
 }
-NOT_INLINED = pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.DivisionByZero, reason="the function is not inlined"
-)
 
 
 @pytest.mark.parametrize("access_method", ["heap", "mpp"])
 @pytest.mark.parametrize(
     ("query", "key", "key_type"),
-    [(query, "id", "int") for query in QUERIES]
-    + [
-        pytest.param(
-            query,
-            "ctid",
-            "tid",
-            marks=() if query in ("control", "folded_condition") else NOT_INLINED,
-        )
-        for query in QUERIES
-    ],
+    [(query, *key) for key in [("id", "int"), ("ctid", "tid")] for query in QUERIES],
 )
 def test_excluded_row_raises_no_error(connection, query, key, key_type, access_method):
     connection.execute(f"""

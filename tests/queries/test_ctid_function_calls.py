@@ -1,4 +1,4 @@
-"""One call that needs no bound check does not exempt another call of the same function."""
+"""A closed range in a SQL set function has all rows, whatever other calls the statement has."""
 
 import pytest
 
@@ -18,7 +18,7 @@ def test_closed_range_is_complete_or_refused(connection, first_count):
         CREATE FUNCTION list_all() RETURNS SETOF int STABLE LANGUAGE sql
             AS $$ SELECT * FROM list_below('(1000,0)') $$""")
     outcome = capture_outcome(connection, f"SELECT {first_count} + count(*) FROM list_all()")
-    assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]
+    assert outcome.rows == [("3000",)]
 
 
 @pytest.mark.parametrize("volatility", ["IMMUTABLE", "STABLE"], ids=["folded", "control"])
@@ -33,4 +33,4 @@ def test_nested_planning_exempts_no_call(connection, volatility):
     outcome = capture_outcome(
         connection, "SELECT (SELECT count(*) FROM list_below('(1000,0)')) + count_below_first()"
     )
-    assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]
+    assert outcome.rows == [("3000",)]

@@ -17,6 +17,7 @@ def test_ctid_of_a_row_is_a_valid_exclusive_bound(connection, query, offset):
     )
     rows = connection.execute("SELECT id, ctid FROM events ORDER BY ctid").fetchall()
     ids = [row_id for row_id, _ in rows]
-    row_id = max(row_id for row_id, ctid in rows if ctid.endswith(f",{offset})"))
+    min_offset = min(int(ctid.strip(")").split(",")[1]) for _, ctid in rows)
+    row_id = max(row_id for row_id, ctid in rows if ctid.endswith(f",{min_offset + offset - 1})"))
     expected = ids.index(row_id) if query == QUERIES[0] else 0
     assert connection.execute(query.format(row_id)).fetchone() == (expected,)

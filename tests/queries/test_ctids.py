@@ -73,18 +73,17 @@ def count_blocks(connection):
         "ctid < (SELECT format('(%s,0)', {})::tid)",
     ],
 )
-@pytest.mark.parametrize("command", ["SELECT count(*) FROM events", "UPDATE events SET id = 0"])
-def test_block_range_that_ends_at_the_size_is_refused(events, command, condition):
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ctid range"):
-        events.execute(f"{command} WHERE {condition.format(count_blocks(events) + 1)}")
+@pytest.mark.parametrize("command", ["SELECT FROM events", "UPDATE events SET id = 0"])
+def test_block_range_that_ends_at_the_size_has_all_rows(events, command, condition):
+    statement = f"{command} WHERE {condition.format(count_blocks(events))}"
+    assert events.execute(statement).rowcount == ROW_COUNT
 
 
-def test_each_block_range_of_a_correlated_subquery_is_checked(events):
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ctid range"):
-        events.execute(
-            f"""SELECT (SELECT count(*) FROM events WHERE ctid < format('(%s,0)', block)::tid)
-            FROM unnest(ARRAY[1, {count_blocks(events) + 1}]) block"""
-        )
+def test_block_ranges_of_a_correlated_subquery_have_all_rows(events):
+    query = f"""SELECT sum((SELECT count(*) FROM events
+            WHERE ctid BETWEEN format('(%s,0)', block)::tid AND format('(%s,65535)', block)::tid))
+        FROM generate_series(0, {count_blocks(events) - 1}) block"""
+    assert events.execute(query).fetchone() == (ROW_COUNT,)
 
 
 @pytest.mark.parametrize("last_bound", ["", "AND ctid < '(4294967295,0)'"])
@@ -100,7 +99,7 @@ def test_range_may_end_at_the_ctid_of_a_row(events):
 
 
 BLOCK = "(ctid::text::point)[0]"
-# Each counts the rows up to the block {end}, which follows the table's size.
+# Each counts the rows before the block {end}, which is the table's size.
 CLOSED_EXTRACTIONS = {
     "any": "SELECT count(*) FROM events WHERE ctid < ANY (ARRAY['({end},0)'::tid])",
     "any_subquery": "SELECT count(*) FROM events WHERE ctid < ANY (SELECT '({end},0)'::tid)",
@@ -109,18 +108,14 @@ CLOSED_EXTRACTIONS = {
     "negation": "SELECT count(*) FROM events WHERE NOT ctid >= '({end},0)'",
     "is_false": "SELECT count(*) FROM events WHERE (ctid >= '({end},0)') IS FALSE",
     "row": "SELECT count(*) FROM events WHERE (ctid, id) < ('({end},0)', 0)",
-    "last_offset": "SELECT count(*) FROM events WHERE ctid <= '({end},291)'",
-    "any_offset": "SELECT count(*) FROM events WHERE ctid <= '({end},1000)'",
     "least": "SELECT count(*) FROM events WHERE least(ctid, '({end},0)') = ctid",
     "block": f"SELECT count(*) FROM events WHERE {BLOCK}::bigint BETWEEN 0 AND {{end}}",
     "each_block": f"SELECT count(*) FROM events, generate_series(0, {{end}}) n WHERE {BLOCK} = n",
-    "block_list": f"SELECT count(*) FROM events WHERE {BLOCK} IN (0, {{end}})",
+    "block_list": f"SELECT count(*) FROM events WHERE {BLOCK} IN (SELECT generate_series(0, {{end}}))",
     "chunk": f"SELECT count(*) FROM events WHERE floor({BLOCK} / {{end}}) = 0",
-    "text": "SELECT count(*) FROM events WHERE split_part(ctid::text, ',', 1) = '(0'",
-    "pattern": "SELECT count(*) FROM events WHERE ctid::text LIKE '(0,%'",
-    "enumeration": """SELECT count(*) FROM events WHERE ctid = ANY (ARRAY(
-        SELECT format('(%s,%s)', b, n)::tid
-        FROM generate_series(0, {end}) b, generate_series(1, 291) n))""",
+    "text": "SELECT count(*) FROM events WHERE substr(split_part(ctid::text, ',', 1), 2)::int < {end}",
+    "pattern": """SELECT count(*) FROM events
+        WHERE ctid::text LIKE ANY (SELECT '(' || generate_series(0, {end}) || ',%')""",
     "subquery": """SELECT count(*) FROM (SELECT ctid AS address FROM events OFFSET 0) rows
         WHERE address < '({end},0)'""",
     "cte": """WITH rows AS MATERIALIZED (SELECT ctid::text AS address FROM events)
@@ -137,12 +132,43 @@ CLOSED_EXTRACTIONS = {
         WHERE ctid < '({end},0)'""",
     "join": """SELECT count(*) FROM events JOIN generate_series(0, {end}, 100) block
         ON ctid >= format('(%s,0)', block)::tid AND ctid < format('(%s,0)', block + 100)::tid""",
+    "except": """SELECT count(*) FROM
+        (SELECT id FROM events EXCEPT SELECT id FROM events WHERE ctid >= '({end},0)') rows""",
+    "not_exists": """SELECT count(*) FROM events a
+        WHERE NOT EXISTS (SELECT FROM events b WHERE b.id = a.id AND b.ctid >= '({end},0)')""",
+    "volatile_function": "SELECT count(*) FROM list_addresses() a WHERE a < '({end},0)'",
+    "json": """SELECT count(*) FROM read_rows() r
+        WHERE (to_jsonb(r) ->> 'id')::int > 0 AND (to_jsonb(r) ->> 'address')::tid < '({end},0)'""",
+}
+# Each assumes that no row of block 0 has an offset above that of a heap's row.
+OFFSET_EXTRACTIONS = {
+    "last_offset": "SELECT count(*) FROM events WHERE ctid <= '(0,291)'",
+    "any_offset": "SELECT count(*) FROM events WHERE ctid BETWEEN '(0,0)' AND '(0,1000)'",
+    "negation": "SELECT count(*) FILTER (WHERE NOT ctid > '(0,291)') FROM events",
+    "row": "SELECT count(*) FROM events WHERE (ctid, id) <= ('(0,291)', 0)",
+    "outer_row": "SELECT count(*) FROM events WHERE EXISTS (SELECT WHERE ctid <= '(0,291)')",
+    "cte": """WITH rows AS MATERIALIZED (SELECT ctid::text AS address FROM events)
+        SELECT count(*) FROM rows WHERE address::tid <= '(0,291)'""",
+    "view": "SELECT count(*) FROM addresses WHERE address <= '(0,291)'",
+    "set_function": "SELECT count(*) FROM read_blocks('(0,292)')",
+    "stored_set_function": "SELECT count(*) FROM read_stored_blocks('(0,292)')",
+    "function_result": "SELECT count(*) FROM read_rows() WHERE address <= '(0,291)'",
+    "join": """SELECT count(*) FROM events, unnest('{"(0,291)"}'::tid[]) last WHERE ctid <= last""",
+    "enumeration": """SELECT count(*) FROM events WHERE ctid = ANY (ARRAY(
+        SELECT format('(0,%s)', n)::tid FROM generate_series(1, 291) n))""",
+    "joined_enumeration": """SELECT count(*) FROM events
+        WHERE ctid IN (SELECT format('(0,%s)', n)::tid FROM generate_series(1, 291) n)""",
+    "sent_enumeration": "SELECT count(*) FROM events WHERE ctid IN "
+    + str(tuple(f"(0,{offset})" for offset in range(1, 292))),
 }
 READERS = """CREATE VIEW addresses AS SELECT ctid AS address FROM events;
     CREATE FUNCTION read_blocks(tid) RETURNS SETOF int STABLE LANGUAGE sql
         AS 'SELECT id FROM events WHERE ctid < $1';
     CREATE FUNCTION read_stored_blocks(tid) RETURNS SETOF int STABLE
         BEGIN ATOMIC SELECT id FROM events WHERE ctid < $1; END;
+    CREATE FUNCTION read_rows() RETURNS TABLE (address tid, id int) STABLE LANGUAGE sql
+        AS 'SELECT ctid, id FROM events';
+    CREATE FUNCTION list_addresses() RETURNS SETOF tid LANGUAGE sql AS 'SELECT ctid FROM events';
     CREATE FUNCTION get_block(tid) RETURNS float8 IMMUTABLE RETURN ($1::text::point)[0]"""
 
 
@@ -155,28 +181,79 @@ def is_refused(connection, query):
 
 
 def test_block_ranges_in_a_join_miss_no_row(events):
-    assert is_refused(events, CLOSED_EXTRACTIONS["join"].format(end=count_blocks(events)))
+    query = CLOSED_EXTRACTIONS["join"].format(end=count_blocks(events))
+    assert events.execute(query).fetchone() == (ROW_COUNT,)
 
 
-def test_every_form_of_a_closed_extraction_is_refused(events):
+def test_every_form_of_a_closed_extraction_has_all_rows(events):
     events.execute(READERS)
-    end = count_blocks(events) + 1
-    accepted_names = [
-        name
+    end = count_blocks(events)
+    row_counts = {
+        name: events.execute(query.format(end=end)).fetchone()[0]
         for name, query in CLOSED_EXTRACTIONS.items()
-        if not is_refused(events, query.format(end=end))
-    ]
-    assert accepted_names == []
+    }
+    assert row_counts == dict.fromkeys(CLOSED_EXTRACTIONS, ROW_COUNT)
+
+
+def test_offset_at_the_end_of_a_heap_block_is_refused(events):
+    events.execute(READERS)
+    assert [
+        name for name, query in OFFSET_EXTRACTIONS.items() if not is_refused(events, query)
+    ] == []
+
+
+def test_heap_offsets_are_accepted_for_a_heap_table(oracle):
+    oracle.execute(
+        """CREATE TABLE events AS SELECT generate_series(1, 300) AS id;
+        CREATE TABLE pages USING heap AS TABLE events;
+        CREATE TABLE parts (id int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (500) USING heap;
+        CREATE TABLE high PARTITION OF parts DEFAULT;
+        INSERT INTO parts SELECT generate_series(1, 600)"""
+    )
+    for query in [
+        """SELECT count(events.ctid) FROM events JOIN pages USING (id)
+            WHERE pages.ctid <= '(0,291)'""",
+        """SELECT count(*) FROM parts WHERE tableoid || ctid::text IN
+            (SELECT tableoid || ctid::text FROM parts WHERE ctid <= (SELECT max(ctid) FROM parts))""",
+        "SELECT id FROM parts WHERE tableoid = 'low'::regclass AND ctid = '(0,226)'",
+        "SELECT count(*) FROM events WHERE ctid <= '(4294967295,291)'",
+    ]:
+        oracle.assert_same_result(query)
 
 
 @pytest.mark.parametrize("is_same_session", [True, False])
-def test_last_range_is_refused_after_the_table_has_grown(events, connect, is_same_session):
-    end = count_blocks(events) + 1
-    events.execute("INSERT INTO events SELECT id, md5(label) FROM events")
-    if is_same_session:
-        connect().execute("ANALYZE events")
+def test_last_range_has_the_old_rows_after_the_table_has_grown(events, connect, is_same_session):
+    end = count_blocks(events)
+    events.execute("INSERT INTO events SELECT -id, md5(label) FROM events")
+    connect().execute("ANALYZE events")
     reader = events if is_same_session else connect()
-    assert is_refused(reader, f"SELECT count(*) FROM events WHERE ctid < '({end},0)'")
+    query = f"SELECT FROM events WHERE ctid < '({end},0)' AND id > 0"
+    assert reader.execute(query).rowcount == ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ANALYZE flags",
+        "VACUUM flags",
+        "VACUUM FULL flags",
+        "ALTER TABLE flags SET (mpp.replicated)",
+        "ALTER TABLE flags SET (mpp.distributed_by = 'is_set')",
+    ],
+)
+def test_relpages_covers_rows_that_take_few_bytes(connection, statement):
+    connection.execute("CREATE TABLE flags AS SELECT true AS is_set FROM generate_series(1, 50000)")
+    connection.execute(statement)
+    query = f"""SELECT count(*) FROM flags
+        WHERE {BLOCK} < (SELECT relpages FROM pg_class WHERE oid = 'flags'::regclass)"""
+    assert connection.execute(query).fetchone() == (50000,)
+
+
+def test_main_fork_of_an_ordinary_table_has_its_bytes(events):
+    query = """SELECT pg_relation_size('events'), pg_table_size('events'), sum(byte_count)
+        FROM mpp.get_node_sizes('events')"""
+    assert len(set(events.execute(query).fetchone())) == 1
 
 
 def test_size_of_the_main_fork_is_that_of_the_table(events):
@@ -185,13 +262,15 @@ def test_size_of_the_main_fork_is_that_of_the_table(events):
     assert events.execute(query).fetchone() == (True, 0, True)
 
 
-def test_block_range_of_a_partitioned_table_is_checked(connection):
+def test_block_range_of_a_partitioned_table_has_all_rows(connection):
     connection.execute(
         """CREATE TABLE parts (id int) PARTITION BY RANGE (id);
         CREATE TABLE part PARTITION OF parts DEFAULT;
         INSERT INTO parts SELECT generate_series(1, 1000)"""
     )
-    assert is_refused(connection, "SELECT count(*) FROM parts WHERE ctid < '(100,0)'")
+    query = "SELECT FROM parts WHERE ctid < format('(%s,0)', pg_relation_size('part') / 8192)::tid"
+    assert connection.execute(query).rowcount == 1000
+    assert is_refused(connection, "SELECT FROM parts WHERE ctid <= '(0,291)'")
 
 
 def test_uses_that_do_not_depend_on_the_size_have_the_results_of_postgres(oracle):
@@ -251,8 +330,6 @@ def test_stored_ctids_of_rows_are_valid_bounds(connection):
         """CREATE TABLE events AS SELECT true FROM generate_series(1, 4000);
         CREATE TABLE kept USING heap AS SELECT ctid AS address FROM events"""
     )
-    # Every bound is then in the last block.
-    assert count_blocks(connection) == 1
     query = "SELECT FROM events JOIN kept ON events.ctid = address WHERE events.ctid < address"
     assert connection.execute(query).rowcount == 0
 
@@ -264,10 +341,17 @@ def test_table_with_rows_has_a_block_to_walk(connection):
     assert count_blocks(connection) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range is on another table")
 def test_block_range_of_copied_ctids_misses_no_row(events):
     events.execute("CREATE TABLE addresses AS SELECT ctid AS address FROM events")
-    query = f"SELECT FROM addresses WHERE address < '({count_blocks(events) + 1},0)'"
+    query = f"SELECT FROM addresses WHERE address < '({count_blocks(events)},0)'"
+    assert events.execute(query).rowcount == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range is on another table")
+def test_offset_range_of_copied_ctids_misses_no_row(events):
+    events.execute("CREATE TABLE addresses AS SELECT ctid AS address FROM events")
+    query = f"""SELECT FROM addresses, generate_series(0, {count_blocks(events)}) block
+        WHERE address BETWEEN format('(%s,0)', block)::tid AND format('(%s,291)', block)::tid"""
     assert is_refused(events, query) or events.execute(query).rowcount == ROW_COUNT
 
 

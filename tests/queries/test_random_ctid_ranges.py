@@ -1,4 +1,4 @@
-"""A walk over a table's blocks returns every row. It may fail only if its last range is closed."""
+"""A walk over a table's blocks returns every row."""
 
 import random
 
@@ -50,5 +50,58 @@ def test_random_walk_over_blocks(connection, seed):
     for _ in range(5):
         starts = [0, *sorted(rng.sample(range(1, block_count), rng.randint(0, 3)))]
         assert sum(map(count_rows, starts, [*starts[1:], None])) == ROW_COUNT
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="ctid range"):
-            count_rows(starts[-1], block_count + rng.choice([0, 1, 1000]))
+        end = block_count + rng.choice([0, 1, 1000])
+        assert sum(map(count_rows, starts, [*starts[1:], end])) == ROW_COUNT
+
+
+CHANGES = [
+    "INSERT INTO flags SELECT n % {key_count} FROM generate_series(1, {row_count}) n",
+    "INSERT INTO flags VALUES (0), (1)",
+    "UPDATE flags SET key = key",
+    "UPDATE flags SET key = (key + 1) % {key_count}",
+    "DELETE FROM flags WHERE ctid < (SELECT max(ctid) FROM flags)",
+    "TRUNCATE flags",
+    "ALTER TABLE flags ALTER key TYPE int USING key + 0",
+]
+
+
+def assert_size_covers_ctids(connection):
+    (block_count,) = connection.execute("SELECT pg_relation_size('flags') / 8192").fetchone()
+    ctids = connection.execute("SELECT ctid FROM flags").fetchall()
+    assert len(set(ctids)) == len(ctids)
+    assert all(int(ctid[1:].split(",")[0]) < block_count for (ctid,) in ctids)
+
+
+@pytest.mark.parametrize(
+    ("seed", "options"),
+    [(0, ""), (1, "WITH (mpp.replicated)"), (2, "WITH (mpp.distributed_by = 'key')")],
+)
+def test_size_covers_the_ctids_after_random_changes(start_cluster, seed, options):
+    """The rows take so few bytes that their ctids determine the size."""
+    rng = random.Random(seed)
+    cluster = start_cluster(2)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE flags (key int) {options}")
+    for step in range(16):
+        if step == 8:
+            cluster.resize(3)
+            assert_size_covers_ctids(connection)
+        with connection.transaction(force_rollback=rng.random() < 0.2):
+            for change in [CHANGES[0], rng.choice(CHANGES)]:
+                values = {"key_count": rng.choice([1, 20]), "row_count": rng.choice([10, 5000])}
+                connection.execute(change.format(**values))
+                assert_size_covers_ctids(connection)
+        if rng.random() < 0.5:
+            connection.execute("VACUUM flags")
+        assert_size_covers_ctids(connection)
+
+
+def test_split_after_reading_the_size_fails_the_walk(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE flags AS SELECT true FROM generate_series(1, 20000)")
+    reader = cluster.connect(autocommit=False)
+    reader.execute("SELECT pg_relation_size('flags')")
+    cluster.resize(2)
+    reader.execute("SELECT pg_relation_size('flags'), count(*) FROM flags")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        reader.execute("SELECT FROM flags WHERE ctid < '(1000,0)'")

@@ -1,4 +1,4 @@
-"""A closed range of ctid blocks returns all rows or is refused, also through a SQL function."""
+"""A closed range of ctid blocks returns all rows, also through a SQL function."""
 
 import pytest
 
@@ -25,7 +25,7 @@ def test_closed_range_misses_no_row(connection, name):
                AS 'SELECT id FROM addresses WHERE (address::text::point)[0] < $1'"""
     )
     outcome = capture_outcome(connection, QUERIES[name])
-    assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]
+    assert outcome.rows == [("3000",)]
 
 
 def test_result_of_a_ctid_function_can_be_joined_and_filtered(oracle):

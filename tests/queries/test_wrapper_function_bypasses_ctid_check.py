@@ -23,4 +23,4 @@ def test_closed_range_is_complete_or_refused(connection, body):
     outcome = capture_outcome(
         connection, "SELECT count(*) FROM export_items() WHERE locator < '(1000,0)'"
     )
-    assert outcome.sqlstate == "0A000" or outcome.rows == [("3000",)]
+    assert outcome.rows == [("3000",)]

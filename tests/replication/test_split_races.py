@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import run_in_background
 from harness.node import send_signal, stop_processes
+from harness.shards import ROW_SHARD
 
 SerializationFailure = psycopg.errors.SerializationFailure
 LOCK_WAITERS = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
@@ -55,8 +56,7 @@ def test_vacuum_of_only_some_replicas_loses_no_row(start_cluster, has_later_rows
 def test_update_does_not_take_an_updated_row_for_deleted(cluster, is_key_dropped):
     cluster.execute("CREATE TABLE stock (depot int, units int) WITH (mpp.distributed_by = 'depot')")
     cluster.execute("INSERT INTO stock SELECT generate_series(1, 1000), 0")
-    # The high bits of a ctid's block number are the shard id.
-    cluster.execute("DELETE FROM stock WHERE (ctid::text::point)[0] >= 2 ^ 18")
+    cluster.execute(f"DELETE FROM stock WHERE {ROW_SHARD} > 0")
     first_update = "UPDATE stock SET units = units + 1"
     if is_key_dropped:
         cluster.execute("ALTER TABLE stock DROP COLUMN depot")

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness.cleanup import wait_for_cleanup
+from harness.shards import ROW_SHARD
 
 ROW_COUNT = 300
 
@@ -48,17 +49,15 @@ def test_only_the_moved_rows_fail_after_cleanup(start_cluster, seed):
         reader.execute(
             f"DECLARE c{number} CURSOR FOR SELECT id FROM items WHERE number = {number} FOR UPDATE"
         )
-    # The high bits of a ctid's block number are the shard id.
-    shard = "floor((ctid::text::point)[0] / 2 ^ 18)"
     moved_numbers = set(generator.sample(ids, 6))
     for number in generator.sample(ids, len(ids)):
         row = f"WHERE number = {number}"
         for _ in range(generator.randrange(3)):
             cluster.execute(f"UPDATE items SET amount = amount + 1 {row}")
-        old_shard = cluster.execute(f"SELECT {shard} FROM items {row}")
+        old_shard = cluster.execute(f"SELECT {ROW_SHARD} FROM items {row}")
         while (
             number in moved_numbers
-            and cluster.execute(f"SELECT {shard} FROM items {row}") == old_shard
+            and cluster.execute(f"SELECT {ROW_SHARD} FROM items {row}") == old_shard
         ):
             cluster.execute(f"UPDATE items SET id = id + 100 {row}")
         if number not in moved_numbers:

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "coordinator/access/main_fork.h"
 #include "coordinator/catalog/extension.h"
-#include "coordinator/catalog/reported_sizes.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_size.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/view_rows.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/settings.h"
 
@@ -42,10 +44,10 @@ std::shared_ptr<const TableDescriptor> find_table(Oid relation_oid) {
   return table;
 }
 
-std::map<NodeIndex, StorageSize> measure_on_nodes(const TableDescriptor& table) {
-  return measure_node_sizes(table, table.placement == Placement::kReplicated
-                                       ? ReplicaSelection::kAll
-                                       : ReplicaSelection::kOnePerShard);
+// Counts every copy of a replicated table.
+ReplicaSelection select_replicas(const TableDescriptor& table) {
+  return table.placement == Placement::kReplicated ? ReplicaSelection::kAll
+                                                   : ReplicaSelection::kOnePerShard;
 }
 
 // A hash of its key selects a row's node, so the figures per node reveal more about the data than
@@ -61,7 +63,7 @@ void write_node_sizes(RowWriter write_row, Oid relation_oid) {
   if (!can_see_node_figures(relation_oid)) return;
   const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
   if (!table) return;
-  for (const auto& [node_index, size] : measure_on_nodes(*table)) {
+  for (const auto& [node_index, size] : measure_node_sizes(*table, select_replicas(*table))) {
     write_row({make_node_name(node_index), UInt64GetDatum(size.row_count),
                UInt64GetDatum(size.byte_count), UInt64GetDatum(size.segment_count),
                UInt64GetDatum(size.dead_row_count)});
@@ -85,7 +87,28 @@ void write_storage_usage(RowWriter write_row, Oid relation_oid) {
   }
 }
 
-// Counts every copy of a replicated table.
+// Returns -1 if the relation is not a distributed table.
+int64 measure_bytes(Oid relation_oid, bool is_main_fork) {
+  Relation relation =
+      call_postgres([&] { return try_relation_open(relation_oid, AccessShareLock); });
+  if (relation == nullptr) return -1;
+  int64 byte_count = -1;
+  if (is_distributed_table(relation)) {
+    const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+    if (is_main_fork) {
+      // A later split would move rows beyond this size.
+      note_locator_reads({&table->schema.storage_id, 1}, {}, *get_shard_map());
+      const TableSize size = measure_main_fork(relation, select_replicas(*table));
+      byte_count = static_cast<int64>(std::max(size.byte_count, size.ctid_block_count * BLCKSZ));
+    } else {
+      byte_count = static_cast<int64>(measure_table(relation, select_replicas(*table)).byte_count);
+    }
+    if (byte_count > 0) byte_count = std::max<int64>(byte_count, BLCKSZ);
+  }
+  call_postgres([&] { relation_close(relation, AccessShareLock); });
+  return byte_count;
+}
+
 Datum get_size(FunctionCallInfo call, Oid original_oid, PGFunction get_local_size) {
   const AclResult result =
       object_aclcheck(ProcedureRelationId, original_oid, GetUserId(), ACL_EXECUTE);
@@ -93,17 +116,9 @@ Datum get_size(FunctionCallInfo call, Oid original_oid, PGFunction get_local_siz
   if (call->nargs == 2 &&
       forkname_to_number(TextDatumGetCString(call->args[1].value)) != MAIN_FORKNUM)
     return get_local_size(call);
-  const int64 byte_count = call_cpp([&]() -> int64 {
-    const std::shared_ptr<const TableDescriptor> table =
-        find_table(DatumGetObjectId(call->args[0].value));
-    if (!table) return -1;
-    uint64_t total = 0;
-    for (const auto& [node_index, size] : measure_on_nodes(*table)) total += size.byte_count;
-    // A client that walks the blocks of a table with rows must find one.
-    if (total > 0) total = std::max<uint64_t>(total, BLCKSZ);
-    note_reported_size(table->schema.storage_id, total);
-    return static_cast<int64>(total);
-  });
+  const bool is_main_fork = original_oid == F_PG_RELATION_SIZE_REGCLASS || call->nargs == 2;
+  const int64 byte_count =
+      call_cpp([&] { return measure_bytes(DatumGetObjectId(call->args[0].value), is_main_fork); });
   return byte_count >= 0 ? Int64GetDatum(byte_count) : get_local_size(call);
 }
 

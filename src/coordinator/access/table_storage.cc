@@ -6,11 +6,11 @@
 #include "coordinator/derived/catalog/derived_lookup.h"
 
 #include "coordinator/access/event_rewrite.h"
+#include "coordinator/access/main_fork.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/pending_drops.h"
 #include "coordinator/catalog/placement_labels.h"
-#include "coordinator/catalog/reported_sizes.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/cluster/session/node_client.h"
@@ -192,13 +192,6 @@ void copy_for_vacuum_full(Relation old_table, Relation new_table, Relation index
   });
 }
 
-// The result may become the table's relpages.
-TableSize report_table_size(Relation relation) {
-  const TableSize size = measure_table(relation);
-  note_reported_size(describe_table(relation)->schema.storage_id, size.byte_count);
-  return size;
-}
-
 void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessStrategy) {
   const TimestampTz start_time = GetCurrentTimestamp();
   const FormData_pg_class& entry = *relation->rd_rel;
@@ -208,7 +201,7 @@ void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessS
   if (!AmAutoVacuumWorkerProcess()) {
     const TableSize size = call_cpp([&] {
       compact_storage(*describe_table(relation));
-      return report_table_size(relation);
+      return measure_main_fork(relation, ReplicaSelection::kOnePerShard);
     });
     block_count = size.get_block_count();
     row_count = static_cast<double>(size.row_count);
@@ -227,7 +220,7 @@ uint64 get_relation_size(Relation relation, ForkNumber fork) {
   if (is_page_function_running()) return table_block_relation_size(relation, fork);
   if (fork != MAIN_FORKNUM && fork != InvalidForkNumber) return 0;
   TableSize& size = get_transaction_writes().last_table_size;
-  size = call_cpp([&] { return report_table_size(relation); });
+  size = call_cpp([&] { return measure_main_fork(relation, ReplicaSelection::kOnePerShard); });
   return uint64{size.get_block_count()} * BLCKSZ;
 }
 
@@ -317,8 +310,8 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
   call_postgres([&] {
     CommandCounterIncrement();
     if (row_count == 0) return;
-    vac_update_relstats(relation, 1, row_count, 0, 0, true, InvalidTransactionId,
-                        InvalidMultiXactId, nullptr, nullptr, true);
+    vac_update_relstats(relation, RelationGetNumberOfBlocks(relation), row_count, 0, 0, true,
+                        InvalidTransactionId, InvalidMultiXactId, nullptr, nullptr, true);
   });
 }
 

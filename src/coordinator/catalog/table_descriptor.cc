@@ -27,8 +27,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Offsets 0 and those from 0xFFFD up are reserved, so a ctid holds 32 + 15 bits.
-constexpr int kOffsetBits = 15;
+constexpr int kOffsetBits = LocatorDictionary::kOffsetBits;
 
 // Lasts as long as the session, so that a ctid stays valid for the session's later transactions.
 LocatorDictionary locator_dictionary;
@@ -205,14 +204,16 @@ ItemPointerData make_item_pointer(int64_t row_locator) {
   const int64_t code = locator_dictionary.encode_locator(row_locator);
   ItemPointerData item_pointer;
   ItemPointerSet(&item_pointer, static_cast<BlockNumber>(code >> kOffsetBits),
-                 static_cast<OffsetNumber>((code & ((1 << kOffsetBits) - 1)) + 1));
+                 static_cast<OffsetNumber>((code & ((1 << kOffsetBits) - 1)) + kFirstRowOffset));
   return item_pointer;
 }
 
 int64_t get_row_locator(const ItemPointerData& item_pointer) {
+  const OffsetNumber offset = ItemPointerGetOffsetNumberNoCheck(&item_pointer);
+  if (offset < kFirstRowOffset) return make_row_locator(0, kInvalidRowId);
   return locator_dictionary.decode_locator(
-      (int64_t{ItemPointerGetBlockNumberNoCheck(&item_pointer)} << kOffsetBits) +
-      ItemPointerGetOffsetNumberNoCheck(&item_pointer) - 1);
+      (int64_t{ItemPointerGetBlockNumberNoCheck(&item_pointer)} << kOffsetBits) + offset -
+      kFirstRowOffset);
 }
 
 }  // namespace mpp

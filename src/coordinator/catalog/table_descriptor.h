@@ -77,6 +77,10 @@ void set_past_table_callback(std::shared_ptr<const TableDescriptor> (*describe)(
 // Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
 bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);
 
+// Releases up to 0.3.0 used the lower offsets, so a ctid that a client has kept from them names no
+// other row.
+inline constexpr OffsetNumber kFirstRowOffset = 32769;
+
 // A row's ctid encodes its kRowLocatorColumn; see LocatorDictionary. The first function throws
 // Error.
 ItemPointerData make_item_pointer(int64_t row_locator);

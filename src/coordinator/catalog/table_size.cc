@@ -6,15 +6,23 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "storage/locator_dictionary.h"
 
 extern "C" {
 #include "pgstat.h"
 }
 
 namespace mpp {
+namespace {
+
+constexpr uint32_t kMaxLocatorsVersion = 7;
+
+}  // namespace
 
 BlockNumber TableSize::get_block_count() const {
-  return std::clamp<uint64_t>((byte_count + BLCKSZ - 1) / BLCKSZ, 1, INT32_MAX);
+  return std::clamp<uint64_t>(std::max((byte_count + BLCKSZ - 1) / BLCKSZ, ctid_block_count), 1,
+                              INT32_MAX);
 }
 
 std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescriptor& table) {
@@ -32,7 +40,8 @@ std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table
       for (const auto& [node_index, replica_id] : shard.replicas) {
         if (is_node_up(node_index)) node_indexes.push_back(node_index);
       }
-      if (node_indexes.empty()) node_indexes.push_back(shard.get_leader_node());
+      if (node_indexes.empty() || selection == ReplicaSelection::kLeader)
+        node_indexes = {shard.get_leader_node()};
       if (selection == ReplicaSelection::kOnePerShard) {
         node_indexes = {std::ranges::min(node_indexes, {}, [](NodeIndex index) {
           const AvoidanceReason reason = get_read_routing().nodes[index].avoidance_reason;
@@ -42,6 +51,9 @@ std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table
       for (const NodeIndex node_index : node_indexes) {
         requests[node_index].storage_ids = {table.schema.storage_id};
         requests[node_index].shard_ids.push_back(shard.id);
+        requests[node_index].lists_max_locators =
+            std::max(get_cluster_version(),
+                     get_node_status(node_index).max_cluster_version.load()) >= kMaxLocatorsVersion;
       }
     }
     return requests;
@@ -53,12 +65,15 @@ std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table
   return sizes;
 }
 
-TableSize measure_table(Relation relation) {
+TableSize measure_table(Relation relation, ReplicaSelection selection) {
   TableSize total;
-  for (const auto& [node_index, size] :
-       measure_node_sizes(*describe_table(relation), ReplicaSelection::kOnePerShard)) {
+  for (const auto& [node_index, size] : measure_node_sizes(*describe_table(relation), selection)) {
     total.row_count += size.row_count;
     total.byte_count += size.byte_count;
+    for (const int64_t locator : size.max_locators) {
+      total.ctid_block_count =
+          std::max<uint64_t>(total.ctid_block_count, LocatorDictionary::count_blocks(locator));
+    }
   }
   return total;
 }

@@ -11,18 +11,20 @@
 
 namespace mpp {
 
-// Counts one copy of each row.
 struct TableSize {
   uint64_t row_count = 0;
   uint64_t byte_count = 0;
+  // Exceeds the block number in each row's ctid. Omits the nodes that run release 0.3.0.
+  uint64_t ctid_block_count = 0;
 
-  // At least 1, since ANALYZE skips a table without blocks.
+  // Covers the bytes and the ctids. At least 1, since ANALYZE skips a table without blocks.
   [[nodiscard]] BlockNumber get_block_count() const;
 };
 
 enum class ReplicaSelection : uint8_t {
   // The leader, or a follower while the leader is down or answers slowly.
   kOnePerShard,
+  kLeader,
   // All replicas on nodes that are up.
   kAll
 };
@@ -31,7 +33,8 @@ enum class ReplicaSelection : uint8_t {
 // them.
 std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
                                                     ReplicaSelection selection);
-TableSize measure_table(Relation relation);
+TableSize measure_table(Relation relation,
+                        ReplicaSelection selection = ReplicaSelection::kOnePerShard);
 // Returns this transaction's inserted less its deleted rows, which measure_table() omits. The
 // result is an estimate from the cumulative statistics, and 0 without track_counts.
 int64_t count_uncommitted_rows(Relation relation);

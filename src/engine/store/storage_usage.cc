@@ -46,16 +46,20 @@ uint64_t count_retained_rows(const TableSegment& segment, const DistributedSnaps
   return retained.cardinality();
 }
 
-void add_table_size(const Table& table, StorageSize& size) {
+void add_table_size(const Table& table, bool lists_max_locator, StorageSize& size) {
   size.storage_id = table.get_id().storage_id;
+  RowId max_row_id = kInvalidRowId;
   for (const auto& [segment_id, segment] : table.get_segments()) {
     const SegmentMetadata& metadata = segment.stored->metadata;
+    max_row_id = std::max(max_row_id, metadata.max_row_id);
     ++size.segment_count;
     size.byte_count += metadata.byte_count;
     if (segment.versions.get_owner() != kInvalidGxid) continue;
     size.row_count += metadata.row_count - segment.versions.get_deleted_count();
     size.dead_row_count += segment.versions.get_deleted_count();
   }
+  if (lists_max_locator && max_row_id != kInvalidRowId)
+    size.max_locators.push_back(make_row_locator(table.get_id().replica.shard_id, max_row_id));
 }
 
 }  // namespace
@@ -65,7 +69,8 @@ GetStorageSizesReply measure_storage_sizes(NodeStore& store, const GetStorageSiz
   for (const TableId table_id : store.list_table_ids(request.storage_ids)) {
     if (request.shard_ids.empty() ||
         std::ranges::count(request.shard_ids, table_id.replica.shard_id) > 0) {
-      add_table_size(*store.find_table(table_id), sizes[table_id.storage_id]);
+      add_table_size(*store.find_table(table_id), request.lists_max_locators,
+                     sizes[table_id.storage_id]);
     }
   }
   const auto values = std::views::values(sizes);
