@@ -6,6 +6,6 @@
 
 **Cause.** An exclusive bound with the offset 1 counted as the start of a block.
 
-**Fix.** A comparison between the ctids of two rows needs no check.
+**Fix.** A comparison between the ctids of two rows needs no check. That guard has since [been replaced](ctid_tested_outside_statement.md).
 
 **Test.** `tests/queries/test_ctid_row_bounds.py`.

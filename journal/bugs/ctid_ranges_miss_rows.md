@@ -4,14 +4,15 @@
 - **Symptom:** Of 100,000 rows, 8,441 were below block `pg_relation_size / 8192 + 1`. An extraction or backfill that walked
   the blocks up to that size skipped the others without an error.
 - **Cause:** A ctid has the shard id in its high bits, so each shard starts 262,144 blocks after the previous one.
-- **Fix:** The planner follows each ctid of a distributed table through the statement, and accepts only the conditions that do not
+- **Fix:** [The size now covers the ctids](ctid_tested_outside_statement.md). The rest of this entry describes the guard that this replaced.
+- **Guard:** The planner follows each ctid of a distributed table through the statement, and accepts only the conditions that do not
   depend on the size: equality, comparisons between rows, lower bounds, hashes and remainders. Each upper bound of the ctid or its
   block number passes through `mpp.check_ctid_bound`, which raises 0A000 for a bound at or after the size, unless it is the ctid of a row.
   Any other condition raises 0A000 during planning. The size is the one that the client has read, since the table may
   have grown. `pg_relation_size(table, 'main')` reported one page, and now reports the table's size. A table with rows has at least one block.
 - **First attempt:** A check of each scan's filters for known bad comparisons. It missed joins, `FILTER`, `ANY`, rows, text, and offsets such as
   `(n,291)`: 20 of the 28 forms in the test.
-- **Rejected:**
+- **Rejected on paper at that time:**
 
   | Option | Reason |
   |---|---|
@@ -23,7 +24,6 @@
 - **Regression:** Inlining no such function made it raise the errors of excluded rows, also on heap tables (`test_ctid_function_inlining.py`).
   The guard now traces its body, and lets PostgreSQL inline it if no bound needs a check and the statement has no other set function of a user,
   which could call it with another bound (`test_ctid_function_calls.py`). A nested planning at first overwrote that decision.
-- **Remains:** [What no statement shows](ctid_tested_outside_statement.md).
 - **Test:** `tests/queries/test_ctids.py`.
-- **Cost:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's
+- **Cost of the guard:** One request for the table's size for each upper bound in a statement. A condition on a part of the ctid's text, or on a user's
   function of it, is refused even if it would be complete. A SQL set function that mentions `ctid`, has a `tid` parameter or result column, or casts to `tid` is not inlined if the statement needs a check.
