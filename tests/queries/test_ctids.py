@@ -111,9 +111,11 @@ CLOSED_EXTRACTIONS = {
     "least": "SELECT count(*) FROM events WHERE least(ctid, '({end},0)') = ctid",
     "block": f"SELECT count(*) FROM events WHERE {BLOCK}::bigint BETWEEN 0 AND {{end}}",
     "each_block": f"SELECT count(*) FROM events, generate_series(0, {{end}}) n WHERE {BLOCK} = n",
-    "block_list": f"SELECT count(*) FROM events WHERE {BLOCK} IN (SELECT generate_series(0, {{end}}))",
+    "block_list": f"""SELECT count(*) FROM events
+        WHERE {BLOCK} IN (SELECT generate_series(0, {{end}}))""",
     "chunk": f"SELECT count(*) FROM events WHERE floor({BLOCK} / {{end}}) = 0",
-    "text": "SELECT count(*) FROM events WHERE substr(split_part(ctid::text, ',', 1), 2)::int < {end}",
+    "text": """SELECT count(*) FROM events
+        WHERE substr(split_part(ctid::text, ',', 1), 2)::int < {end}""",
     "pattern": """SELECT count(*) FROM events
         WHERE ctid::text LIKE ANY (SELECT '(' || generate_series(0, {end}) || ',%')""",
     "subquery": """SELECT count(*) FROM (SELECT ctid AS address FROM events OFFSET 0) rows
@@ -215,7 +217,8 @@ def test_heap_offsets_are_accepted_for_a_heap_table(oracle):
         """SELECT count(events.ctid) FROM events JOIN pages USING (id)
             WHERE pages.ctid <= '(0,291)'""",
         """SELECT count(*) FROM parts WHERE tableoid || ctid::text IN
-            (SELECT tableoid || ctid::text FROM parts WHERE ctid <= (SELECT max(ctid) FROM parts))""",
+            (SELECT tableoid || ctid::text FROM parts
+            WHERE ctid <= (SELECT max(ctid) FROM parts))""",
         "SELECT id FROM parts WHERE tableoid = 'low'::regclass AND ctid = '(0,226)'",
         "SELECT count(*) FROM events WHERE ctid <= '(4294967295,291)'",
     ]:
