@@ -1,6 +1,6 @@
 # A walk over ctid blocks that no statement shows missed rows
 
-- **Found by:** The first fix of [ctid_ranges_miss_rows](ctid_ranges_miss_rows.md).
+- **Found by:** The first fix of [ctid_ranges_miss_rows](ctid_ranges_miss_rows.md). The independent test of queries found the same in an inlined function over a view.
 - **Symptom:** A client that assumed that all blocks are below the table's size missed rows without an error if it tested the ctids after
   fetching or storing them, subtracted an open range with `EXCEPT` or `NOT EXISTS`, or read a table that had grown.
 - **Cause:** Block numbers exceeded the size, and these statements equal those of correct clients.
@@ -14,7 +14,7 @@
   - The guard's tracing of values, its memory of reported sizes and its control of inlining are deleted.
 - **Clients,** from their sources: Airbyte and DuckDB end their ranges at offset 0, and PeerDB uses offsets up to 65,535. Airbyte and PeerDB read `pg_relation_size`.
 - **Remains:** [A heap's offsets](ctid_offsets_of_heap.md).
-- **Test:** `tests/queries/test_ctids.py`, where the forms that were refused now return all rows, and `tests/queries/test_random_ctid_ranges.py`.
+- **Test:** `tests/queries/test_ctids.py`, where the forms that were refused now return all rows, `test_random_ctid_ranges.py` and `test_ctid_bound_in_function_over_view.py`.
 - **Cost:** The upgrade changes every ctid. `pg_relation_size` exceeds the bytes of a table that has under 2 to 4 bytes for each row version that it has ever had.
   A shard with an id above 1,023 has ctids that are valid in all sessions for 2^30 to 2^32 row ids instead of 2^33. The size omits
   the ctids on a data node that still runs 0.3.0, which the documented order of an upgrade rules out.
