@@ -5,6 +5,5 @@
   transaction then changed the row, between two fetches or in a function. The row was omitted, where PostgreSQL returns the snapshot's version.
 - **Cause:** The lock follows the updates to compare the keys, and reported the state of the later version.
 - **Fix:** If that version has the same key, the snapshot's version counts as locked, also after the transaction's own change.
-- **Limit:** Only the first and last keys are compared, so [a restored key](key_share_misses_restored_key.md) counts as unchanged.
 - **Test:** `tests/writes/test_key_share_own_changes.py`.
 - **Cost:** None.

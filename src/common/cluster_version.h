@@ -25,6 +25,8 @@ struct ClusterVersionRange {
 
 // A release that extends any format raises `max`. Release 0.3.0 has version 6, and 0.3.1 adds 7.
 inline constexpr ClusterVersionRange kSupportedVersions = {6, 7};
+// From this version on, data nodes learn of key updates, and store OriginStampRecords.
+inline constexpr uint32_t kOriginStampVersion = 7;
 
 // Throws Error if `source`, which was written under `stored_version`, is too new for `versions`.
 inline void check_stored_version(std::string_view source, uint32_t stored_version,

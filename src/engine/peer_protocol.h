@@ -122,6 +122,8 @@ struct SegmentManifest {
 struct TableManifest {
   TableRecord record;
   std::vector<SegmentManifest> segments;
+  // Only in the last round.
+  std::vector<OriginStampRecord> origin_stamps;
 };
 
 // Answers GetReplicaManifest with the committed state of the replica.

@@ -29,6 +29,10 @@ struct WriteRows {
   std::vector<RowId> origins;
   // The rows of this and later requests get no lower row id.
   RowId min_row_id = kInvalidRowId;
+  // The members of `origins` whose updates are key updates if the transaction holds their
+  // kExclusive locks; see kKeyUpdateMode. The lock alone does not tell, because the session locks
+  // rows ahead.
+  std::vector<RowId> key_update_origins;
 };
 
 // Adds new rows to the command's buffer for the shard, from which the node builds large segments.
@@ -70,6 +74,7 @@ struct ShardRows {
   std::vector<RowId> moved_row_ids;
   std::string rows;
   std::vector<RowId> origins;
+  std::vector<RowId> key_update_origins;
 };
 
 // Equals one WriteRows for each element of `shards`. A conflict affects only its own shard.
@@ -155,6 +160,9 @@ struct RowResult {
   Gxid creator_gxid = kInvalidGxid;
   // Set if creator_gxid is the requesting transaction.
   uint32_t creator_command_id = 0;
+  // A key update (see kKeyUpdateMode) of the requested version or of a later one has committed.
+  // Only set if the request's snapshot sees the requested version.
+  bool has_key_update = false;
 };
 
 struct RowVersionsReply {

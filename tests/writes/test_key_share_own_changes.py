@@ -25,20 +25,7 @@ def test_key_share_after_an_own_change(connect, connect_reference, change, assig
     assert actual == expected
 
 
-@pytest.mark.parametrize(
-    "restoration",
-    [
-        "amount = 1",
-        pytest.param(
-            "amount = 1, code = 2",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only the first and last keys are compared",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("restoration", ["amount = 1", "amount = 1, code = 2"])
 def test_key_share_after_two_concurrent_updates(connect, connect_reference, restoration):
     results = []
     for open_connection in (connect_reference, connect):

@@ -73,11 +73,6 @@ def test_only_the_moved_rows_fail_after_cleanup(start_cluster, seed):
     assert failed_numbers == moved_numbers
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.SerializationFailure,
-    reason="only the horizon of the removed moves is durable",
-)
 def test_lock_skips_a_deleted_row_after_a_restart(start_cluster):
     cluster = start_cluster(1)
     cluster.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")

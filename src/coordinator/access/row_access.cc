@@ -20,6 +20,7 @@
 #include "postgres/subtransaction.h"
 
 extern "C" {
+#include "miscadmin.h"
 #include "pgstat.h"
 }
 
@@ -34,6 +35,8 @@ struct LockRequest {
   bool follows_updates = false;
   // PostgreSQL will ask for the newest version next, so the same round trip may lock it.
   bool expects_recheck = false;
+  // Return TM_Updated after a key update, without waiting for the newest version.
+  bool stops_at_key_update = false;
 };
 
 bool is_own_transaction(Gxid gxid) {
@@ -102,6 +105,7 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
   for (bool is_reply_fresh = false;; is_reply_fresh = true) {
     locator = first_locator;
     const CachedRow* row = cache.find_row(locator);
+    if (row != nullptr && row->has_key_update && request.stops_at_key_update) return TM_Updated;
     if (row != nullptr && row->result.status == RowStatus::kUpdated && request.follows_updates) {
       locator = row->successor_locator;
       row = cache.find_row(locator);
@@ -160,15 +164,12 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
   return TM_Ok;
 }
 
-// The distribution key counts, because the locks of a row do not follow it to another shard.
-bool is_key_changed(const RowCache& cache, const CachedRow& old_row, TupleTableSlot* new_slot) {
-  const TableDescriptor& table = cache.get_table();
-  const auto is_equal = [&](ColumnNumber column) {
-    return cache.get_converter().is_column_equal(table.get_column_index(column), *old_row.batch,
-                                                 old_row.row_index, new_slot);
-  };
-  return !std::ranges::all_of(table.key_columns, is_equal) ||
-         !std::ranges::all_of(table.distribution_columns, is_equal);
+bool is_any_column_changed(const RowCache& cache, std::span<const ColumnNumber> columns,
+                           const CachedRow& old_row, TupleTableSlot* new_slot) {
+  return !std::ranges::all_of(columns, [&](ColumnNumber column) {
+    return cache.get_converter().is_column_equal(cache.get_table().get_column_index(column),
+                                                 *old_row.batch, old_row.row_index, new_slot);
+  });
 }
 
 // An upsert looks its key up again after a concurrent update, and the next transaction in the row's
@@ -189,23 +190,8 @@ roaring::Roaring64Map& get_locked_locators(const RowCache& cache) {
   return get_transaction_writes().locked_locators[cache.get_table().schema.storage_id];
 }
 
-// An update that keeps the key does not conflict with FOR KEY SHARE, so PostgreSQL neither rechecks
-// nor fails for it. The lock covers all versions of the row.
-TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, LockRequest request,
-                   TupleTableSlot* scratch_slot, TM_FailureData& failure) {
-  const int64_t first_locator = locator;
-  const bool follows_updates = std::exchange(request.follows_updates, true);
-  const TM_Result result = lock_version(relation, cache, locator, request, failure);
-  // The transaction's own change of a later version conflicts with its lock no more than that
-  // update.
-  if ((result != TM_Ok && result != TM_SelfModified) || !failure.traversed) return result;
-  cache.store_row(cache.load_row(locator), locator, scratch_slot);
-  if (is_key_changed(cache, cache.load_row(first_locator), scratch_slot)) {
-    return follows_updates ? result : TM_Updated;
-  }
-  locator = first_locator;
-  failure.traversed = false;
-  return TM_Ok;
+roaring::Roaring64Map& get_exclusive_locators(const RowCache& cache) {
+  return get_transaction_writes().exclusive_locators[cache.get_table().schema.storage_id];
 }
 
 // lock_version() stops at the first version that the transaction has changed. After another
@@ -228,6 +214,36 @@ TM_Result lock_last_version(Relation relation, RowCache& cache, int64_t& locator
         "tuple to be locked was already moved to another partition due to concurrent update");
   }
   return result;
+}
+
+// Only a key update conflicts with FOR KEY SHARE, so PostgreSQL neither rechecks nor fails for
+// another one. The lock covers all versions of the row.
+TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, const LockRequest& request,
+                   TupleTableSlot* scratch_slot, TM_FailureData& failure) {
+  const int64_t first_locator = locator;
+  LockRequest newest_request = request;
+  newest_request.follows_updates = true;
+  // A foreign key's query, which runs in that security context, needs only the key to be intact. A
+  // few key updates are none to a heap, and must not fail it.
+  newest_request.stops_at_key_update = !request.follows_updates && !InNoForceRLSOperation();
+  const TM_Result result = lock_version(relation, cache, locator, newest_request, failure);
+  // The transaction's own change of a later version conflicts with its lock no more than that
+  // update.
+  if ((result != TM_Ok && result != TM_SelfModified) || !failure.traversed) return result;
+  bool has_conflict = request.follows_updates && cache.find_row(first_locator)->has_key_update;
+  if (!has_conflict) {
+    // The data nodes do not know the key updates from before kOriginStampVersion.
+    cache.store_row(cache.load_row(locator), locator, scratch_slot);
+    has_conflict = is_any_column_changed(cache, cache.get_table().key_columns,
+                                         cache.load_row(first_locator), scratch_slot);
+  }
+  locator = first_locator;
+  if (!has_conflict) {
+    failure.traversed = false;
+    return TM_Ok;
+  }
+  return request.follows_updates ? lock_last_version(relation, cache, locator, request, failure)
+                                 : TM_Updated;
 }
 
 void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xmax) {
@@ -439,13 +455,20 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
     const int64_t locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), old_version);
     const CachedRow old_row = cache.load_row(locator);
+    const TableDescriptor& table = cache.get_table();
+    const bool is_key_changed = is_any_column_changed(cache, table.key_columns, old_row, slot);
+    // The locks of a row do not follow it to another shard.
     *lock_mode =
-        is_key_changed(cache, old_row, slot) ? LockTupleExclusive : LockTupleNoKeyExclusive;
+        is_key_changed || is_any_column_changed(cache, table.distribution_columns, old_row, slot)
+            ? LockTupleExclusive
+            : LockTupleNoKeyExclusive;
     const TM_Result result =
         claim_version(relation, cache, locator, static_cast<RowLockMode>(*lock_mode), command_id,
                       crosscheck, *failure);
     if (result != TM_Ok) return result;
     was_locked = get_locked_locators(cache).removeChecked(static_cast<uint64_t>(locator));
+    const bool is_key_update =
+        is_key_changed || get_exclusive_locators(cache).contains(static_cast<uint64_t>(locator));
     if (*lock_mode == LockTupleExclusive) {
       note_old_keys(relation, command_id, old_row);
       note_new_keys(relation, command_id, slot);
@@ -454,7 +477,7 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
     get_write_buffers().buffer_row(
         relation, command_id, slot,
         {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
-         old_row.has_update_intent});
+         old_row.has_update_intent, is_key_update});
     if (*lock_mode == LockTupleExclusive)
       record_move(cache.get_table(), command_id, locator, slot->tts_tid);
     return result;
@@ -514,6 +537,8 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
     const CachedRow row = cache.load_row(locator);
     cache.store_row(row, locator, slot);
     get_locked_locators(cache).add(static_cast<uint64_t>(locator));
+    if (mode == LockTupleExclusive)
+      get_exclusive_locators(cache).add(static_cast<uint64_t>(locator));
     *item_pointer = slot->tts_tid;
     if (!is_own_transaction(row.result.creator_gxid) ||
         row.result.creator_command_id < command_id) {

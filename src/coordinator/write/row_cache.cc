@@ -234,6 +234,7 @@ size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int6
   for (uint32_t index = 0; index < locators.size(); ++index) {
     const RowResult& result = reply.results[index];
     const int64_t locator = make_row_locator(shard_id, result.row_id);
+    if (result.has_key_update) rows_[locators[index]].has_key_update = true;
     if (locator != locators[index]) {
       CachedRow& old_row = rows_[locators[index]];
       old_row.result.status = RowStatus::kUpdated;

@@ -23,6 +23,8 @@ struct CachedRow {
   RowResult result;
   std::optional<RowLockMode> held_mode;
   bool has_update_intent = false;
+  // See RowResult::has_key_update. It describes this version, also if `result` does not.
+  bool has_key_update = false;
   // With kUpdated: the newest version when it was requested, or 0.
   int64_t successor_locator = 0;
   // Null if only a successor was read, or the reply had no room for the values.

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "common/batch_codec.h"
+#include "common/cluster_version.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/transaction_writes.h"
@@ -59,6 +61,7 @@ std::map<ShardId, TableWriter::ShardChanges> TableWriter::split_changes(
   }
   for (int64_t locator : changes.moved_locators) add_locator(&WriteRows::moved_row_ids, locator);
 
+  const bool reports_key_updates = get_cluster_version() >= kOriginStampVersion;
   const std::vector<ShardId> shard_ids = route_rows(*table_, changes.rows);
   for (uint32_t row = 0; row < shard_ids.size(); ++row) {
     if (changes.replaced_versions.empty()) {
@@ -74,6 +77,8 @@ std::map<ShardId, TableWriter::ShardChanges> TableWriter::split_changes(
     shard.row_indexes.push_back(row);
     shard.request.origins.push_back(keeps_shard ? version.origin : kInvalidRowId);
     if (!is_update) continue;
+    if (keeps_shard && version.is_key_update && reports_key_updates)
+      shard.request.key_update_origins.push_back(version.origin);
     add_locator(keeps_shard ? &WriteRows::deleted_row_ids : &WriteRows::moved_row_ids,
                 version.locator);
   }
@@ -164,8 +169,8 @@ void TableWriter::send_shared_request(std::span<PendingWrite* const> writes) con
   for (PendingWrite* write : writes) {
     const auto& shard = std::get<WriteRows>(write->request);
     write->shared_index = request.shards.size();
-    request.shards.push_back(
-        {shard.replica, shard.deleted_row_ids, shard.moved_row_ids, shard.rows, shard.origins});
+    request.shards.push_back({shard.replica, shard.deleted_row_ids, shard.moved_row_ids, shard.rows,
+                              shard.origins, shard.key_update_origins});
   }
   const auto reply =
       std::make_shared<SharedReply>(PendingReply(writes.front()->node_index, std::move(request)));

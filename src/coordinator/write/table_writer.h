@@ -23,6 +23,8 @@ struct RowVersion {
   bool has_same_keys = false;
   // See RowLockOptions::has_update_intent.
   bool has_update_intent = false;
+  // See WriteRows::key_update_origins.
+  bool is_key_update = false;
 };
 
 // The transaction has locked every version that these changes remove.

@@ -53,6 +53,8 @@ struct TransactionWrites {
   // show the lock in xmax, which clients of INSERT ... ON CONFLICT use to tell updates from
   // inserts.
   std::map<StorageId, roaring::Roaring64Map> locked_locators;
+  // Those of them that it has locked FOR UPDATE, possibly in a subtransaction that has aborted.
+  std::map<StorageId, roaring::Roaring64Map> exclusive_locators;
   // The origin of the row that another transaction last updated between the key lookup of an upsert
   // and its lock request.
   std::optional<int64_t> last_missed_origin;

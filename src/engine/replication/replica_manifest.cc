@@ -13,6 +13,7 @@ ReplicaManifest encode_manifest(const ReplicaImage& image, bool is_last_round,
   size_t empty_budget = 0;
   for (const TableImage& table : image.tables) {
     std::vector<SegmentManifest>& segments = manifest.tables.emplace_back(table.record).segments;
+    if (is_last_round) manifest.tables.back().origin_stamps = table.origin_stamps;
     for (const auto& [stored, versions] : table.segments) {
       const bool is_small = stored->metadata.byte_count <= kMaxRepeatedSegmentBytes;
       SegmentManifest& segment = segments.emplace_back(
@@ -32,6 +33,7 @@ std::optional<ReplicaImage> decode_manifest(const ReplicaManifest& manifest,
   bool is_complete = true;
   for (const TableManifest& table : manifest.tables) {
     std::vector<SegmentImage>& segments = image.tables.emplace_back(table.record).segments;
+    image.tables.back().origin_stamps = table.origin_stamps;
     for (const SegmentManifest& segment : table.segments) {
       const uint32_t row_count = segment.segment.metadata.row_count;
       RowVersions versions(row_count);

@@ -168,7 +168,8 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
   for (const SplitPart& part : request.parts) key_prefix += fmt::format("{}:", part.buckets.end);
   SplitImages result{.images = std::vector(part_count, ReplicaImage{source.coverage})};
   for (const TableImage& table : source.tables) {
-    for (ReplicaImage& image : result.images) image.tables.push_back({table.record});
+    for (ReplicaImage& image : result.images)
+      image.tables.push_back({.record = table.record, .origin_stamps = table.origin_stamps});
     if (table.segments.empty()) continue;
     const StorageId storage_id = table.record.table_id.storage_id;
     TableDivision& division = result.divisions.emplace_back(

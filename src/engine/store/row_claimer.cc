@@ -46,6 +46,8 @@ struct SegmentClaims {
   std::array<PositionSet, 2> marks;
   // The rows to lock, indexed by RowClaim::is_exclusive.
   std::array<OriginSet, 2> origins;
+  // The rows that get a new version in this shard.
+  OriginSet updated_origins;
   bool has_own_versions = false;
 
   [[nodiscard]] bool empty() const { return identities.empty(); }
@@ -94,6 +96,10 @@ class RowClaimer {
         table.get_locks().add_locks(transaction_.gxid, transaction_.subtransaction_id,
                                     claims.origins[flag], get_lock_mode(flag));
       }
+      if (store.may_store_origins()) {
+        table.get_locks().mark_key_updates(transaction_.gxid, transaction_.subtransaction_id,
+                                           claims.updated_origins);
+      }
     }
     lock.unlock();
     for (const auto& result : results) {
@@ -125,6 +131,7 @@ class RowClaimer {
     const bool has_conflicts = !conflicts.is_empty();
     std::array<std::vector<uint32_t>, 2> marks;
     std::array<std::vector<uint64_t>, 2> origins;
+    std::vector<uint64_t> updated_origins;
     segment.decisions.clear();
     segment.decisions.reserve(segment.identities.size());
     size_t index = 0;
@@ -144,6 +151,8 @@ class RowClaimer {
           origins[claim.is_exclusive].push_back(row.origin);
           is_removed = removes_version(claim.action);
           if (is_removed) marks[claim.is_moved].push_back(row.position);
+          if (claim.action == RowAction::kUpdate && !claim.is_moved)
+            updated_origins.push_back(row.origin);
         }
         segment.decisions.push_back({order_[index], outcome, row.origin});
       }
@@ -153,6 +162,8 @@ class RowClaimer {
       segment.origins[flag] = OriginSet(origins[flag].size(), origins[flag].data());
       segment.origins[flag].runOptimize();
     }
+    segment.updated_origins = OriginSet(updated_origins.size(), updated_origins.data());
+    segment.updated_origins.runOptimize();
   }
 
   static bool has_conflict(const RowClaim& claim, const RowIdentity& row,

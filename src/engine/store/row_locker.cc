@@ -184,7 +184,28 @@ class RowLocker {
     for (const RowId row_id : row_ids_) {
       reply.results.push_back(resolve_row(row_id, addresses_.emplace_back()));
     }
+    if (table_ != nullptr && !table_->get_key_updates().is_empty()) find_key_updates(reply.results);
     return reply;
+  }
+
+  // The updates that follow the version which a snapshot sees are those that it does not see.
+  void find_key_updates(std::span<RowResult> results) const {
+    const DistributedSnapshot& snapshot = transaction_.snapshot;
+    std::vector<RowResult*> replaced_rows;
+    RowLocks::OriginSet origins;
+    for (size_t index = 0; index < results.size(); ++index) {
+      const auto entry = versions_.by_row_id.find(row_ids_[index]);
+      if (entry == versions_.by_row_id.end()) continue;
+      const StoredVersion& version = entry->second;
+      if (version.deleter == kInvalidGxid || snapshot.is_finished(version.deleter) ||
+          !snapshot.is_finished(version.creator))
+        continue;
+      replaced_rows.push_back(&results[index]);
+      origins.add(static_cast<uint64_t>(version.identity.origin));
+    }
+    origins = table_->get_key_updates().select_unseen(snapshot, origins);
+    for (RowResult* row : replaced_rows)
+      row->has_key_update = origins.contains(static_cast<uint64_t>(row->origin));
   }
 
   RowResult resolve_row(RowId row_id, RowAddress& address) {

@@ -77,7 +77,8 @@ void RowService::handle(const Requester& requester, WriteShards request) {
       hit_fault_point("write_before_apply");
       reply.shards.push_back(
           writer.write_rows({write.transaction, shard.replica, write.schema, shard.deleted_row_ids,
-                             shard.moved_row_ids, shard.rows, shard.origins}));
+                             shard.moved_row_ids, shard.rows, shard.origins, kInvalidRowId,
+                             shard.key_update_origins}));
     }
     if (write.transaction.command_id > 1) compactor_.note_change();
     return reply;

@@ -32,6 +32,18 @@ void admit_write(WriteEnvironment& environment, const TransactionContext& transa
   environment.store.open_table(transaction, table_id);
 }
 
+void mark_key_updates(NodeStore& store, const WriteRows& request, TableId table_id) {
+  if (request.key_update_origins.empty()) return;
+  RowLocks::OriginSet origins;
+  for (const RowId origin : request.key_update_origins) origins.add(static_cast<uint64_t>(origin));
+  const TransactionContext& transaction = request.transaction;
+  const NodeStore::Lock lock = store.acquire_lock();
+  if (!store.may_store_origins()) return;
+  store.open_table(transaction, table_id)
+      .get_locks()
+      .mark_key_updates(transaction.gxid, transaction.subtransaction_id, origins);
+}
+
 }  // namespace
 
 RowWriter::RowWriter(WriteEnvironment& environment) : environment_(environment) {}
@@ -61,6 +73,7 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   if (blocking_gxid == kInvalidGxid)
     blocking_gxid = deleter.delete_rows(request.moved_row_ids, true);
   if (blocking_gxid != kInvalidGxid || rows.row_count == 0) return {.blocking_gxid = blocking_gxid};
+  mark_key_updates(environment_.store, request, table_id);
 
   SegmentInsertion insertion(environment_, {request.transaction, request.replica, request.schema});
   insertion.build(std::move(rows), SegmentInsertion::Numbering::kInputOrder);

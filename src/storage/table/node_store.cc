@@ -81,6 +81,8 @@ void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles&
         .restore_segment(record_id, std::move(stored), segment->insertions, participant_);
   } else if (const auto* deletions = std::get_if<DeletionRecord>(&record)) {
     get_or_create_table(deletions->table_id).restore_deletions(record_id, *deletions, participant_);
+  } else if (const auto* stamp = std::get_if<OriginStampRecord>(&record)) {
+    get_or_create_table(stamp->table_id).restore_origin_stamp(record_id, *stamp);
   } else {
     const auto& replica = std::get<ReplicaRecord>(record);
     replicas_[replica.replica.shard_id] = {replica, record_id};
@@ -281,7 +283,7 @@ void NodeStore::clean_up(absl::FunctionRef<void()> allow_other_work, TaskRunner 
       erase_table(table_id);
       continue;
     }
-    table->expire_removed_moves(oldest_xmin);
+    table->clean_up_origins(classifier, oldest_xmin);
     for (const SegmentId segment_id : table->list_cleanup_candidates(first_reclassified_gxid)) {
       MovedVersions moves = table->find_removable_moves(segment_id, classifier);
       if (moves.stored) {
@@ -289,7 +291,7 @@ void NodeStore::clean_up(absl::FunctionRef<void()> allow_other_work, TaskRunner 
         table = find_table(table_id);
         if (table == nullptr) break;
       }
-      table->clean_up_segment(segment_id, classifier, moves);
+      table->clean_up_segment(segment_id, classifier, moves, may_store_origins());
       allow_other_work();
       table = find_table(table_id);
       if (table == nullptr) break;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/allocation_failure.h"
+#include "common/cluster_version.h"
 #include "common/mutex.h"
 #include "storage/table/table.h"
 #include "transaction/participant.h"
@@ -67,6 +68,9 @@ class ABSL_LOCKABLE NodeStore {
   // As check_replica(), and also throws if an earlier call for the replica had a higher epoch.
   void check_leader_epoch(ShardReplica replica, uint32_t leader_epoch) MPP_REQUIRES(this);
   [[nodiscard]] std::vector<ReplicaRecord> list_replicas() const MPP_REQUIRES(this);
+  [[nodiscard]] bool may_store_origins() const MPP_REQUIRES(this) {
+    return node_record_.epoch.cluster_version >= kOriginStampVersion;
+  }
   [[nodiscard]] std::vector<std::shared_ptr<const StoredSegment>> list_segments(
       ShardReplica replica) MPP_REQUIRES(this);
   // Returns the prepared transactions that have written to the replica.

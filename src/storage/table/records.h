@@ -141,8 +141,24 @@ struct ReplicaRecord {
   bool is_complete = true;
 };
 
+enum class OriginStampKind : uint8_t {
+  // `gxid` has made a key update of the rows; see kKeyUpdateMode.
+  kKeyUpdate,
+  // Cleanup has removed the moved last versions of the rows. No later gxid has moved them.
+  kRemovedMove,
+};
+
+// Never updated. One set of an OriginStamps.
+struct OriginStampRecord {
+  TableId table_id;
+  OriginStampKind kind = OriginStampKind::kKeyUpdate;
+  Gxid gxid = kInvalidGxid;
+  // encode_set() of a Roaring64Map.
+  std::string origins;
+};
+
 using Record = std::variant<NodeRecord, CoverageRecord, PreparedRecord, TableRecord, SegmentRecord,
-                            DeletionRecord, ReplicaRecord>;
+                            DeletionRecord, ReplicaRecord, OriginStampRecord>;
 
 std::string encode_record(const Record& record);
 // Also reads format versions 1 and 2. Throws Error(kDataCorrupted) on malformed input or an unknown

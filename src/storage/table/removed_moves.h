@@ -21,9 +21,10 @@ struct MovedVersions {
   void read_origins();
 };
 
-// Which rows of a table have lost their last version, a moved one, to cleanup. Only the horizon of
-// the TableRecord is durable, so after a restart, copy or split, any earlier deletion may be of
-// such a row. Not thread-safe.
+// Which rows of a table have lost their last version, a moved one, to a cleanup that could not
+// store their origins: before kOriginStampVersion, or because it could not read them. Only the
+// horizon of the TableRecord is durable, so after a restart, copy or split, any earlier deletion
+// may be of such a row. Not thread-safe.
 class RemovedMoves {
  public:
   // From now on, any row that a transaction below `horizon` has deleted may have moved.

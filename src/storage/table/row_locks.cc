@@ -51,6 +51,20 @@ void RowLocks::add_locks(Gxid gxid, uint32_t subtransaction_id, const OriginSet&
   holder.origins_by_mode[static_cast<int>(mode)] |= origins;
 }
 
+void RowLocks::mark_key_updates(Gxid gxid, uint32_t subtransaction_id, const OriginSet& origins) {
+  const auto holder = holders_.find(gxid);
+  if (holder == holders_.end()) return;
+  add_locks(gxid, subtransaction_id,
+            origins & holder->second.origins_by_mode[static_cast<int>(RowLockMode::kExclusive)],
+            kKeyUpdateMode);
+}
+
+RowLocks::OriginSet RowLocks::get_origins(Gxid gxid, RowLockMode mode) const {
+  const auto holder = holders_.find(gxid);
+  return holder == holders_.end() ? OriginSet()
+                                  : holder->second.origins_by_mode[static_cast<int>(mode)];
+}
+
 Gxid RowLocks::find_announced_updater(RowId origin) const {
   const auto entry = announced_updates_.find(origin);
   return entry == announced_updates_.end() ? kInvalidGxid : entry->second.first;
@@ -88,7 +102,7 @@ RowLocks::EncodedLocks RowLocks::encode_locks(Gxid gxid) const {
   EncodedLocks locks;
   const auto holder = holders_.find(gxid);
   if (holder == holders_.end()) return locks;
-  for (int mode = 0; mode < kRowLockModeCount; ++mode) {
+  for (int mode = 0; mode < std::ssize(holder->second.origins_by_mode); ++mode) {
     const OriginSet& origins = holder->second.origins_by_mode[mode];
     if (!origins.isEmpty()) locks.emplace_back(static_cast<RowLockMode>(mode), encode_set(origins));
   }

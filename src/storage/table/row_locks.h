@@ -28,6 +28,9 @@ class RowLocks {
   [[nodiscard]] OriginSet collect_conflicts(Gxid gxid, const OriginSet& origins,
                                             RowLockMode mode) const;
   void add_locks(Gxid gxid, uint32_t subtransaction_id, const OriginSet& origins, RowLockMode mode);
+  // Adds kKeyUpdateMode to those of `origins` that `gxid` has locked in mode kExclusive.
+  void mark_key_updates(Gxid gxid, uint32_t subtransaction_id, const OriginSet& origins);
+  [[nodiscard]] OriginSet get_origins(Gxid gxid, RowLockMode mode) const;
   // See RowLockOptions::has_update_intent. Not durable, since the write precedes the vote.
   void announce_update(Gxid gxid, uint32_t subtransaction_id, RowId origin) {
     announced_updates_.try_emplace(origin, gxid, subtransaction_id);
@@ -48,8 +51,8 @@ class RowLocks {
  private:
   struct Holder {
     std::map<std::pair<uint32_t, RowLockMode>, OriginSet> origins_by_subtransaction;
-    // The unions of origins_by_subtransaction.
-    std::array<OriginSet, kRowLockModeCount> origins_by_mode;
+    // The unions of origins_by_subtransaction. The last is that of kKeyUpdateMode.
+    std::array<OriginSet, kRowLockModeCount + 1> origins_by_mode;
   };
 
   std::map<Gxid, Holder> holders_;

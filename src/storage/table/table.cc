@@ -21,7 +21,11 @@ Gxid get_max_stamp(const StampedPositions& stamps) {
 }  // namespace
 
 Table::Table(TableId id, RecordLog& log)
-    : log_(log), record_{.table_id = id}, catalog_(id.replica.shard_id) {}
+    : log_(log),
+      record_{.table_id = id},
+      catalog_(id.replica.shard_id),
+      key_update_stamps_(id, OriginStampKind::kKeyUpdate, log),
+      move_stamps_(id, OriginStampKind::kRemovedMove, log) {}
 
 void Table::install_image(TableImage image) {
   restore_table(kInvalidRecordId, image.record);
@@ -33,6 +37,10 @@ void Table::install_image(TableImage image) {
     const SegmentId segment_id = log_.allocate_id();
     write_segment_record(segment_id, add_segment(segment_id, std::move(segment)));
   }
+  for (const OriginStampRecord& stamp : image.origin_stamps) {
+    get_origin_stamps(stamp.kind)
+        .add_stamp(stamp.gxid, decode_set<RowLocks::OriginSet>(stamp.origins));
+  }
   write_table_record();
 }
 
@@ -43,6 +51,8 @@ std::optional<TableImage> Table::export_image() const {
     image.segments.push_back({segment.stored, segment.versions.copy_committed()});
   }
   if (image.segments.empty() && record_id_ == kInvalidRecordId) return std::nullopt;
+  key_update_stamps_.export_stamps(image.origin_stamps);
+  move_stamps_.export_stamps(image.origin_stamps);
   return image;
 }
 
@@ -201,6 +211,7 @@ void Table::commit(Gxid gxid) {
     has_changes = true;
   });
   if (has_changes) contents_.add_commit(gxid);
+  key_update_stamps_.add_stamp(gxid, locks_.get_origins(gxid, kKeyUpdateMode));
   clone_source_id_ = 0;
   writers_.erase(gxid);
   locks_.release_locks(gxid);
@@ -232,23 +243,34 @@ MovedVersions Table::find_removable_moves(SegmentId segment_id,
 }
 
 void Table::clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier,
-                             const MovedVersions& moves) {
+                             const MovedVersions& moves, bool may_store_origins) {
   const auto entry = segments_.find(segment_id);
   if (entry == segments_.end() || entry->second.versions.get_owner() != kInvalidGxid) return;
   TableSegment& segment = entry->second;
   const PositionSet moved_positions = segment.versions.clean_up(classifier);
-  const bool has_removed_move = !moved_positions.isEmpty();
-  if (has_removed_move) {
+  const bool has_origins = moves.stored == segment.stored && moves.positions == moved_positions;
+  const bool stores_origins = has_origins && may_store_origins;
+  const bool raises_horizon = !moved_positions.isEmpty() && !stores_origins;
+  if (stores_origins) move_stamps_.add_stamp(classifier.get_floor().xmax - 1, moves.origins);
+  if (raises_horizon) {
     record_.removed_move_horizon =
         std::max(record_.removed_move_horizon, classifier.get_floor().xmax);
-    if (moves.stored != segment.stored || !(moves.positions == moved_positions) ||
-        !removed_moves_.try_add_origins(moves.origins))
+    if (!has_origins || !removed_moves_.try_add_origins(moves.origins))
       removed_moves_.forget_origins(record_.removed_move_horizon);
   }
   catalog_.finish_cleanup(segment_id, segment.versions, classifier.get_floor());
   const bool is_dead = segment.versions.get_dead_count() == segment.stored->metadata.row_count;
   if (is_dead) remove_segment(segment_id);
-  if (has_removed_move || is_dead) write_table_record();
+  if (raises_horizon || is_dead) write_table_record();
+}
+
+void Table::clean_up_origins(VisibilityClassifier& classifier, Gxid oldest_xmin) {
+  if (record_.removed_move_horizon <= oldest_xmin)
+    removed_moves_.forget_origins(record_.removed_move_horizon);
+  for (OriginStamps* stamps : {&key_update_stamps_, &move_stamps_}) {
+    stamps->erase_stamps_before(oldest_xmin);
+    stamps->merge_stamps(classifier);
+  }
 }
 
 bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {
@@ -315,6 +337,8 @@ bool Table::is_expired(VisibilityClassifier& classifier) const {
 
 void Table::erase_all_records() {
   for (const auto& [segment_id, segment] : segments_) erase_segment_records(segment_id, segment);
+  key_update_stamps_.erase_stamps_before(UINT64_MAX);
+  move_stamps_.erase_stamps_before(UINT64_MAX);
   if (record_id_ != kInvalidRecordId) log_.erase_record(record_id_);
 }
 

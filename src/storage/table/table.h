@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "storage/table/content_history.h"
+#include "storage/table/origin_stamps.h"
 #include "storage/table/record_log.h"
 #include "storage/table/removed_moves.h"
 #include "storage/table/segment_catalog.h"
@@ -66,6 +67,9 @@ class Table {
                        const EncodedStamps& insertions, const Participant& participant);
   void restore_deletions(RecordId record_id, const DeletionRecord& record,
                          const Participant& participant);
+  void restore_origin_stamp(RecordId record_id, const OriginStampRecord& record) {
+    get_origin_stamps(record.kind).restore_stamp(record_id, record);
+  }
 
   // Makes `gxid` a writer of the table until it is settled. It precedes the next four calls.
   void add_writer(Gxid gxid) { writers_.try_emplace(gxid); }
@@ -100,12 +104,9 @@ class Table {
   // Finds the versions that no covered snapshot sees, and removes the segment if it has no others.
   // Does nothing if the segment is gone.
   void clean_up_segment(SegmentId segment_id, VisibilityClassifier& classifier,
-                        const MovedVersions& moves);
-  // Frees the origins of the removed moves if all of those precede `oldest_xmin`.
-  void expire_removed_moves(Gxid oldest_xmin) {
-    if (record_.removed_move_horizon <= oldest_xmin)
-      removed_moves_.forget_origins(record_.removed_move_horizon);
-  }
+                        const MovedVersions& moves, bool may_store_origins);
+  // Frees the origins of the key updates and removed moves that precede `oldest_xmin`.
+  void clean_up_origins(VisibilityClassifier& classifier, Gxid oldest_xmin);
   // Replaces the inputs of all outputs, with the marks that they have now. Returns false, with
   // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);
@@ -148,8 +149,10 @@ class Table {
   // Returns whether a row that `deleter` replaced may have had a later version that was moved to
   // another shard and then removed by cleanup.
   [[nodiscard]] bool may_have_removed_move(Gxid deleter, RowId origin) const {
-    return removed_moves_.may_contain(deleter, origin);
+    return removed_moves_.may_contain(deleter, origin) || move_stamps_.contains(origin);
   }
+  // The committed key updates; see kKeyUpdateMode.
+  [[nodiscard]] const OriginStamps& get_key_updates() const { return key_update_stamps_; }
   // Returns whether the table holds nothing, and never held a committed row.
   [[nodiscard]] bool is_unused() const {
     return segments_.empty() && writers_.empty() && record_id_ == kInvalidRecordId;
@@ -162,6 +165,9 @@ class Table {
                                                              Gxid end_gxid, Gxid gxid) const;
   template <typename Visit>
   void visit_written_segments(Gxid gxid, Visit visit);
+  OriginStamps& get_origin_stamps(OriginStampKind kind) {
+    return kind == OriginStampKind::kKeyUpdate ? key_update_stamps_ : move_stamps_;
+  }
   TableSegment& add_segment(SegmentId segment_id, TableSegment segment);
   void remove_segment(SegmentId segment_id);
   void erase_segment_records(SegmentId segment_id, const TableSegment& segment);
@@ -178,6 +184,9 @@ class Table {
   // The segments that each undecided transaction changed. Some may have been removed since.
   std::map<Gxid, absl::btree_set<SegmentId>> writers_;
   RowLocks locks_;
+  OriginStamps key_update_stamps_;
+  OriginStamps move_stamps_;
+  // The removed moves that move_stamps_ lacks.
   RemovedMoves removed_moves_;
   StorageId clone_source_id_ = 0;
 

@@ -22,6 +22,7 @@ struct SegmentImage {
 struct TableImage {
   TableRecord record;
   std::vector<SegmentImage> segments;
+  std::vector<OriginStampRecord> origin_stamps;
 };
 
 struct ReplicaImage {
