@@ -6,7 +6,6 @@ import pytest
 
 from harness.cleanup import wait_for_cleanup
 from harness.oracle import Oracle, capture_outcome
-from harness.shards import wait_for_balance
 
 ROW_COUNT = 40
 LOCK_MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
@@ -140,15 +139,13 @@ def restart_node(cluster):
     cluster.restart(cluster.data_nodes[0])
 
 
-def replace_copies(cluster):
-    """Leaves shards only with copies that were made after the changes."""
-    cluster.resize(3)
-    wait_for_balance(cluster)
+def copy_shards(cluster):
+    cluster.resize(1)
 
 
-@pytest.mark.parametrize("fault", [restart_node, replace_copies])
-def test_locks_after_a_change_of_the_replicas(start_cluster, fault):
-    cluster = start_cluster(1)
+@pytest.mark.parametrize(("node_count", "fault"), [(1, restart_node), (3, copy_shards)])
+def test_locks_after_a_change_of_the_replicas(start_cluster, node_count, fault):
+    cluster = start_cluster(node_count)
     cluster.execute("CREATE SCHEMA reference")
     options = "-c search_path=reference -c default_table_access_method=heap"
     history = History(cluster.connect, lambda: cluster.connect(options=options), "partitioned", 0)
