@@ -111,3 +111,16 @@ def test_changed_key_conflicts_in_cluster_version_6(start_cluster):
     reader.execute("BEGIN; DECLARE locked_rows CURSOR FOR TABLE t FOR KEY SHARE")
     cluster.execute("UPDATE t SET code = 2")
     assert reader.execute("FETCH ALL locked_rows").fetchall() == [(1, 2, 0)]
+
+
+def test_key_share_follows_an_own_move_to_another_partition(connect, connect_reference, oracle):
+    oracle.execute("""
+        CREATE TABLE t (id int, code int, region int, UNIQUE (id, code, region))
+            PARTITION BY LIST (region);
+        CREATE TABLE t_0 PARTITION OF t FOR VALUES IN (0) WITH (mpp.distributed_by = 'id');
+        CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1) WITH (mpp.distributed_by = 'id');
+        INSERT INTO t VALUES (1, 1, 0)""")
+    oracle.execute("BEGIN; DECLARE locked_rows CURSOR FOR TABLE t FOR KEY SHARE")
+    Oracle(connect(), connect_reference()).execute("UPDATE t SET code = 2")
+    oracle.execute("UPDATE t SET region = 1")
+    assert oracle.assert_same_error("FETCH ALL locked_rows") == "40001"

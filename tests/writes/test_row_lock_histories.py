@@ -20,8 +20,8 @@ DEFINITIONS = {
     "partitioned": (
         f"CREATE TABLE items ({COLUMNS}, PRIMARY KEY (id, region), UNIQUE (id, code, region))"
         " PARTITION BY LIST (region);"
-        "CREATE TABLE items_0 PARTITION OF items FOR VALUES IN (0) WITH (mpp.distributed_by = 'id');"
-        "CREATE TABLE items_1 PARTITION OF items FOR VALUES IN (1) WITH (mpp.distributed_by = 'id')"
+        "CREATE TABLE east PARTITION OF items FOR VALUES IN (0) WITH (mpp.distributed_by = 'id');"
+        "CREATE TABLE west PARTITION OF items FOR VALUES IN (1) WITH (mpp.distributed_by = 'id')"
     ),
 }
 # Each statement with its weight.
