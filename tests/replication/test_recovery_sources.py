@@ -144,6 +144,17 @@ def test_shard_that_an_old_disk_lacks_needs_its_own_acceptance(start_cluster):
     assert 0 < cluster.fetch_value("SELECT count(*) FROM facts") < ROW_COUNT
 
 
+def test_advice_omits_a_chosen_node_that_lacks_the_remaining_shards(start_cluster):
+    cluster = create_facts(start_cluster(2))
+    node = cluster.data_nodes[0]
+    old_disk = node.copy_disk()
+    cluster.resize(1)
+    return_with_old_disk(cluster, node, old_disk)
+    result = run_command(cluster, "recover-shard", "--accept-data-loss", f"--from={node.name}")
+    assert f"with --accept-data-loss and without --from {node.name}" in result.stderr
+    accept_data_loss(cluster)
+
+
 def test_unusable_choice_changes_nothing(start_cluster):
     cluster = create_facts(start_cluster(3, SETTINGS, has_mirrors=True))
     stale, current, _ = cluster.data_nodes

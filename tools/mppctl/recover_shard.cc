@@ -76,15 +76,18 @@ void choose_source(LostShard& shard, const std::vector<std::string>& node_names)
   shard.alternative_nodes.clear();
 }
 
+bool is_candidate(const std::string& node_name, const std::vector<LostShard>& shards) {
+  return std::ranges::any_of(shards, [&](const LostShard& shard) {
+    return std::ranges::count(list_candidates(shard), node_name) > 0;
+  });
+}
+
 // Throws if one of `node_names` can supply none of the shards that need an acceptance.
 void check_source_names(const std::vector<LostShard>& shards,
                         const std::vector<std::string>& node_names) {
   if (std::ranges::none_of(shards, &LostShard::needs_acceptance)) return;
   for (const std::string& name : node_names) {
-    if (std::ranges::any_of(shards, [&](const LostShard& shard) {
-          return std::ranges::count(list_candidates(shard), name) > 0;
-        }))
-      continue;
+    if (is_candidate(name, shards)) continue;
     throw_error(
         "nothing was changed, because --from \"{}\" names no running node with the best copy of a "
         "lost shard; see the columns node and alternative_nodes of mpp.lost_shards",
@@ -298,10 +301,12 @@ void recover_shards(const Options& options) {
     changed_plans.clear();
     for (LostShard& shard : shards) {
       if (!shard.needs_acceptance()) continue;
+      // choose_source() would refuse a node of --from that its activation has disconnected.
+      if (std::ranges::any_of(plans, std::bind_front(&LostShard::awaits_node_of, &shard))) continue;
       choose_source(shard, options.source_node_names);
       if (std::ranges::any_of(plans, std::bind_front(&LostShard::is_covered_by, &shard))) {
         coordinator.execute_statement(preparation + shard.make_acceptance_statement(), deadline);
-      } else if (std::ranges::none_of(plans, std::bind_front(&LostShard::awaits_node_of, &shard))) {
+      } else {
         changed_plans.push_back(shard);
       }
     }
@@ -323,10 +328,14 @@ void recover_shards(const Options& options) {
   if (!changed_plans.empty()) {
     std::ranges::for_each(changed_plans, print_plan);
     std::fflush(stdout);
+    std::string unusable_options;
+    for (const std::string& name : options.source_node_names) {
+      if (!is_candidate(name, changed_plans)) unusable_options += " and without --from " + name;
+    }
     throw_error(
         "{} shards are still lost, because their plans have changed as printed; start the nodes "
-        "that have their rows, or repeat the command with --accept-data-loss",
-        changed_plans.size());
+        "that have their rows, or repeat the command with --accept-data-loss{}",
+        changed_plans.size(), unusable_options);
   }
   if (options.accepts_data_loss) drop_unused_storages(config, coordinator.get_node());
   fmt::print("Every shard is available. \"mppctl rebalance\" waits for the remaining copies.\n");
