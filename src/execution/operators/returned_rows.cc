@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <cmath>
 
 #include "common/decimal.h"
 #include "common/error.h"
@@ -60,7 +61,8 @@ std::vector<ReturnedRows::Fingerprint> ReturnedRows::compute_fingerprints(const 
             bits = XXH3_128bits(value.data(), value.size());
           }
         } else if constexpr (std::is_same_v<T, double>) {
-          bits.low64 = std::bit_cast<uint64_t>(value);
+          // Grouping returns any one of the NaNs, which all have the same text.
+          bits.low64 = std::isnan(value) ? UINT64_MAX : std::bit_cast<uint64_t>(value);
         } else {
           // The scale of a vector depends on the other rows that it has.
           const int display_scale = flat.display_scales ? flat.display_scales[row] : flat.scale;

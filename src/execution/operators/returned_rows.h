@@ -55,6 +55,7 @@ class ReturnedRows {
   // As remove_matching_rows(), but passes the new rows to `consume` in their order, and may defer
   // that to a later call. Nothing is deferred once has_unmatched_rows() is false.
   void match_rows(const Batch& rows, RowConsumer consume);
+  [[nodiscard]] bool has_deferred_rows() const { return deferred_rows_ != nullptr; }
   // Ends the deferral, after the attempt's last rows.
   void match_deferred_rows(RowConsumer consume);
   // Whether a row without a match has preceded an unmatched one, since start_matching().

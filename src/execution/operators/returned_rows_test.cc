@@ -93,6 +93,16 @@ TEST(ReturnedRowsTest, FailedWriteOnlyPreventsTheRepetition) {
   EXPECT_FALSE(returned_rows.is_complete());
 }
 
+TEST(ReturnedRowsTest, NotANumberMatchesWithEitherSign) {
+  constexpr double kNotANumber = std::numeric_limits<double>::quiet_NaN();
+  ReturnedRows returned_rows(100);
+  returned_rows.add_rows({{make_constant_vector(TypeId::kFloat64, kNotANumber, 1)}, 1});
+  returned_rows.start_matching();
+  returned_rows.remove_matching_rows(
+      {{make_constant_vector(TypeId::kFloat64, -kNotANumber, 1)}, 1});
+  EXPECT_FALSE(returned_rows.has_unmatched_rows());
+}
+
 TEST(ReturnedRowsTest, EqualValuesWithDifferentBitsDoNotMatch) {
   ReturnedRows returned_rows(100);
   returned_rows.add_rows({{make_constant_vector(TypeId::kFloat64, 0.0, 1)}, 1});
