@@ -7,6 +7,5 @@
   node, even one that could not lead.
 - **Fix:** The stop refuses before it changes anything, [with `--node`](planned_stop_fails_transactions.md) and
   [for a whole host](host_stop_fails_long_cursor.md).
-- **Not covered:** Two cut links can have the same effect without a stop. That would need the forwarding of rows by a third node.
-  `test_write_without_connected_nodes_that_have_every_shard` is an expected failure.
+- **Not covered:** Two cut links can have the same effect without a stop. See [that bug](two_cut_links_fail_statements.md).
 - **Test:** `test_planned_stop_beside_a_cut_link_fails_no_write` in `tests/history/test_machine_history.py`.

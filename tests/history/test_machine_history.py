@@ -8,6 +8,7 @@ import itertools
 import os
 import re
 import time
+from collections import Counter
 
 import psycopg
 import pytest
@@ -161,15 +162,37 @@ def test_planned_stop_beside_a_cut_link_fails_no_write(machines, selection):
         wait_for_insertion(5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.OperationalError, reason="no server forwards rows between nodes"
-)
 @pytest.mark.parametrize("mirror_count", [1])
 def test_write_without_connected_nodes_that_have_every_shard(machines):
     machines.execute("CREATE TABLE parcels (id int) WITH (mpp.distributed_by = 'id')")
     machines.execute("INSERT INTO parcels SELECT generate_series(1, 2000)")
     links = itertools.permutations(map(get_host, machines.data_nodes), 2)
     with machines.network.drop_packets(list(links)):
-        machines.execute(
-            "SET statement_timeout = '20s'; INSERT INTO parcels SELECT id + 1 FROM parcels"
+        # As with one cut link, a write fails if it starts before the cut is detected.
+        def execute_until_success(statement):
+            [rows] = wait_until(
+                lambda: [machines.execute(statement)], ignored_errors=(psycopg.OperationalError,)
+            )
+            return rows
+
+        execute_until_success("INSERT INTO parcels SELECT id + 1 FROM parcels")
+        execute_until_success(
+            "DELETE FROM parcels WHERE id IN (SELECT id * 2 FROM parcels WHERE id <= 500)"
         )
+        query = "SELECT count(*) FROM parcels a JOIN parcels b ON a.id = b.id + 2"
+        row_counts = Counter([*range(1, 2001), *range(2, 2002)])
+        for deleted_id in range(2, 1001, 2):
+            del row_counts[deleted_id]
+        expected_count = sum(count * row_counts[key - 2] for key, count in row_counts.items())
+        assert execute_until_success(query) == [(expected_count,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.OperationalError, reason="no server forwards rows between nodes"
+)
+@pytest.mark.parametrize("mirror_count", [1])
+def test_load_without_connected_nodes_that_have_every_shard(machines):
+    machines.execute("CREATE TABLE parcels (id int) WITH (mpp.distributed_by = 'id')")
+    links = itertools.permutations(map(get_host, machines.data_nodes), 2)
+    with machines.network.drop_packets(list(links)):
+        machines.execute("SET statement_timeout = '20s'; COPY parcels FROM PROGRAM 'seq 900000'")

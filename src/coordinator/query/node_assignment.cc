@@ -10,6 +10,7 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/vote_collector.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/write/shard_routing.h"
 #include "planner/node_placeholders.h"
@@ -118,6 +119,32 @@ void assign_plan_to_replicas(QueryPlan& plan) {
   if (!readers.empty())
     plan.replicated_replica_ids = list_replica_ids_by_node(map.replicated_shard);
   assign_nodes(plan, map, [&] { return chooser.choose_replica(map.replicated_shard).node_index; });
+}
+
+bool needs_cut_link(const QueryPlan& plan) {
+  const ReadRouting& routing = get_read_routing();
+  if (routing.avoidance_count == 0) return false;
+  const auto is_partitioned = [&](ReplicaLocation replica) {
+    return routing.nodes[replica.node_index].avoidance_reason == AvoidanceReason::kPartitioned;
+  };
+  const auto is_connected = [&](ReplicaLocation replica) {
+    return is_node_up(replica.node_index) && !is_partitioned(replica);
+  };
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  if (std::ranges::none_of(map->shards, [&](const Shard& shard) {
+        return std::ranges::any_of(shard.replicas, is_partitioned) &&
+               std::ranges::none_of(shard.replicas, is_connected);
+      }))
+    return false;
+  bool has_node_exchange = false;
+  visit_roots(plan, [&](const PlanNode& root) {
+    visit_plan(root, [&](const PlanNode& node) {
+      const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
+      has_node_exchange |= exchange != nullptr && exchange->senders.front() != kCoordinatorIndex &&
+                           exchange->receivers.front() != kCoordinatorIndex;
+    });
+  });
+  return has_node_exchange;
 }
 
 void assign_plan_to_leaders(QueryPlan& plan) {

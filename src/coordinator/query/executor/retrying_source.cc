@@ -6,6 +6,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/executor/speculative_run.h"
+#include "coordinator/query/node_assignment.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/query_settings.h"
 
@@ -115,6 +116,10 @@ void RetryingSource::run_reached_initplans() {
 void RetryingSource::start_attempt() {
   if (!planner_.get_plan()) {
     if (const std::optional<Error> error = planner_.prepare_plan()) return repeat_query(*error);
+  }
+  if (scan_.has_query() && needs_cut_link(*planner_.get_plan())) {
+    return repeat_query(Error(sqlstate::kConnectionFailure,
+                              "the data nodes that reach each other do not have every shard"));
   }
   inputs_.start_statements();
   // When an exchange fails, the nodes that do not need it may have written their rows already.

@@ -20,6 +20,7 @@ namespace mpp {
 // - After an evaluation error of a speculative plan, PostgreSQL's executor repeats the query, and
 //   either returns the remaining rows or raises the error itself. A reduced table scan instead
 //   runs again without its reduction.
+// - The same happens instead of a plan that needs a cut link between two data nodes.
 class RetryingSource final : public BatchSource {
  public:
   RetryingSource(ScanDescription& scan, SlotConverter& converter, ScanPlanner& planner,
