@@ -225,6 +225,22 @@ def test_heap_offsets_are_accepted_for_a_heap_table(oracle):
         oracle.assert_same_result(query)
 
 
+def test_heap_offsets_are_accepted_without_a_distributed_ctid(oracle):
+    oracle.execute(
+        """CREATE TABLE parts (id int) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF parts DEFAULT USING heap;
+        INSERT INTO parts SELECT generate_series(1, 600);
+        CREATE TABLE bounds AS SELECT format('(0,%s)', id)::tid AS bound FROM parts"""
+    )
+    oracle.assert_same_result("SELECT id FROM parts WHERE ctid <= '(0,291)'")
+    oracle.assert_same_result("SELECT bound FROM bounds WHERE bound <= '(0,291)' FOR UPDATE")
+
+
+def test_constant_ctids_are_checked_once(events):
+    plan = events.execute("EXPLAIN SELECT FROM events WHERE ctid IN ('(0,32769)', '(0,32770)')")
+    assert "check_ctid_bound" not in str(plan.fetchall())
+
+
 @pytest.mark.parametrize("is_same_session", [True, False])
 def test_last_range_has_the_old_rows_after_the_table_has_grown(events, connect, is_same_session):
     end = count_blocks(events)

@@ -8,10 +8,12 @@
 
 extern "C" {
 #include "access/sysattr.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_operator_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/pathnodes.h"
+#include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
 #include "utils/builtins.h"
 #include "utils/syscache.h"
@@ -41,7 +43,13 @@ bool is_distributed_ctid(Node* node, const QueryLevels& levels) {
   const Var& column = *as<Var>(node);
   if (column.varlevelsup >= levels.size() || IS_SPECIAL_VARNO(column.varno)) return false;
   const RangeTblEntry* entry = rt_fetch(column.varno, levels.rbegin()[column.varlevelsup]->rtable);
-  return entry->rtekind == RTE_RELATION && may_be_distributed(entry->relid, entry->inh);
+  if (entry->rtekind != RTE_RELATION) return false;
+  if (!entry->inh) return may_be_distributed(entry->relid, false);
+  foreach_oid(member_oid,
+              call_postgres([&] { return find_all_inheritors(entry->relid, NoLock, nullptr); })) {
+    if (may_be_distributed(member_oid, false)) return true;
+  }
+  return false;
 }
 
 // Returns whether `operand` may have tids that the client has made up.
@@ -70,6 +78,8 @@ void add_check(ListCell* cell) {
       return;
     lfirst(cell) = makeFuncExpr(function_oid, exprType(operand), lappend(NIL, operand), InvalidOid,
                                 InvalidOid, COERCE_EXPLICIT_CALL);
+    // PostgreSQL may have folded the constants already, and would check a list for each row.
+    if (IsA(operand, Const)) lfirst(cell) = eval_const_expressions(nullptr, as_node(lfirst(cell)));
   });
 }
 
@@ -112,18 +122,20 @@ void guard_node(Node* node, const QueryLevels& levels) {
 void guard_ctid_conditions(Query* query) {
   call_cpp([&] {
     bool reads_ctid = false;
+    // The planner adds such a column for each row lock.
+    const void* hidden_column = nullptr;
     visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
-      reads_ctid = reads_ctid || is_distributed_ctid(node, levels);
+      if (IsA(node, TargetEntry) && as<TargetEntry>(node)->resjunk)
+        hidden_column = as<TargetEntry>(node)->expr;
+      reads_ctid = reads_ctid || (node != hidden_column && is_distributed_ctid(node, levels));
     });
     if (reads_ctid) visit_with_levels(query, guard_node);
   });
 }
 
 void guard_inlined_ctid_conditions(PlannerInfo* root, const RelOptInfo& table) {
-  // The members of a parent table are added later.
-  if (table.reloptkind != RELOPT_BASEREL &&
-      root->append_rel_array[table.relid]->parent_reloid != InvalidOid)
-    return;
+  // The members of a parent table or a union are added later.
+  if (table.reloptkind != RELOPT_BASEREL) return;
   const RangeTblEntry* entry = planner_rt_fetch(table.relid, root);
   if (call_cpp([&] { return may_be_distributed(entry->relid, entry->inh); }))
     guard_ctid_conditions(root->parse);
