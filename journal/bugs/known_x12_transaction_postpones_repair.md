@@ -19,9 +19,31 @@ delays writers at each attempt.
 that the node leads 4 of 12 shards after 60 s, with the transaction still open. Its last run gave all replicas synchronized, no leadership, and a
 longest insert of 0.6 s on a loaded machine. The node serves reads meanwhile, and no statement fails.
 
+**An attempt that failed.** A follower receives an open transaction's large files, but learns of its rows, keys and locks only at the commit.
+The attempt therefore let the transaction continue on the former leader, which stays listed:
+
+- A transfer's second attempt ignored the holders of the shard's lock that had outlasted the first.
+- Such a transaction kept its routes, and at its commit the former leader sent the write set to all other replicas.
+- The former leader no longer aborted its unprepared writers when the new leader's write set committed.
+- Each node took row ids from its own blocks, so that the two assigned none twice.
+
+On real servers the case passed, with 4 of 4 leaderships and a longest insert of 0.2 s. But the new leader cannot make a writer wait for what it does not know:
+
+| The open transaction | Another session, after the transfer | Result of both commits |
+|---|---|---|
+| Inserted 100 keys | Inserted 100 other keys | Correct |
+| Inserted 100 keys | Inserted the same keys | 57 duplicates of a primary key |
+| Also updated 100 rows | Updated the same rows | 58 rows existed twice |
+
+The second result shows that a shard needs no row locks for this to go wrong; the case itself inserts into a table with a primary key. Two tests of planned stops failed too.
+The attempt was undone, and did not reach the seeded simulations.
+
+A check at the commit could only abort one of the two transactions. Limiting the transfer to transactions that have only inserted into tables without
+a unique key does not help either: the transaction can still lock a row or check a key, and must do that where its own rows are.
+
 **Options that were rejected.** Aborting the transaction would satisfy the case, and break the promise that a rebalance fails no transaction.
-Two leaders for the duration would check unique keys and row locks in two places. A transfer of the open transaction needs its load buffers, savepoint
-state and locks on the follower, and a new route in an idle session: a new protocol, whose errors would lose updates, against an uneven write load.
+A transfer of the open transaction needs its load buffers, savepoint
+state and locks on the follower, and a new route in an idle session: a new protocol, whose errors would lose updates, against an uneven write load. It was not built.
 
 **Test.** `tests/replication/test_postponed_changes.py`. `test_returned_node_regains_its_leaderships_beside_an_open_writer` in
 `tests/replication/test_planned_changes.py` is expected to fail.
