@@ -86,3 +86,18 @@ def test_node_that_was_added_after_the_restore_detects_a_rollback(tmp_path):
         error = run_on_hosts(hosts, "start", nodes)[0].stderr
         assert 'old copy: it lacks data node "data1"' in error
         assert "stop the node, and restart" in error
+
+
+def test_new_node_does_not_inherit_the_refusal_of_its_predecessor(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        restore_backup_from_before_growth(hosts, tmp_path / "backup", False)
+        node = hosts.data_nodes[1]
+        shutil.rmtree(node.data_directory.parent)
+        start_nodes(hosts, [node])
+        query = "SELECT state FROM mpp.nodes WHERE name = 'data1'"
+        with node.pause():
+            resize = run_in_background(hosts.run, "resize", hosts.coordinator)
+            wait_until(lambda: resize.done() or hosts.execute(query))
+            assert hosts.execute(query) in ([("down",)], [("connecting",)])
+        resize.result()
+        assert hosts.fetch_balance() == 7

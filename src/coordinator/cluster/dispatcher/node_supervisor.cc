@@ -141,8 +141,14 @@ void NodeSupervisor::update_endpoints() {
   const size_t node_count = get_node_count();
   std::vector<Endpoint> endpoints = get_data_nodes();
   endpoints.resize(node_count);
-  asio::post(mesh_.get_io_context(),
-             [this, endpoints = std::move(endpoints)] { mesh_.set_endpoints(endpoints); });
+  asio::post(mesh_.get_io_context(), [this, endpoints = std::move(endpoints)] {
+    mesh_.set_endpoints(endpoints);
+    for (size_t index = endpoints.size(); index < get_data_nodes().size(); ++index) {
+      if (const auto node_index = static_cast<NodeIndex>(index);
+          get_node_status(node_index).get_state() == NodeState::kRefused)
+        set_node_state(node_index, NodeState::kDown, "the node was removed from the cluster");
+    }
+  });
 }
 
 void NodeSupervisor::accept_outdated_disk(NodeIndex node_index, uint64_t outdated_disk_id) {
@@ -380,6 +386,8 @@ void NodeSupervisor::handle_message(Message message) {
 
 void NodeSupervisor::set_node_state(NodeIndex node_index, NodeState state,
                                     const std::string& error) {
+  // The next node with a removed node's index would inherit its refusal, which fails a resize.
+  if (state == NodeState::kRefused && node_index >= get_node_count()) state = NodeState::kDown;
   get_node_status(node_index).set_state(state, error);
   const std::string description =
       state == NodeState::kUp
