@@ -34,6 +34,18 @@ Semicolons separate the runs.
 | Both, `5ea7a44e` | Large correction | 70; 66; 54 | 512; 710; 1,232 | 0.7; 1.0; 0.6 | About 76%; 68%; 72% |
 | | Control | 120; 70; 170 | 120; 217; 170 | 0.5; 0.7; 0.7 | About 95%; 85%; 92% |
 
+### After a promotion
+
+The same script ran with a standby, killed the coordinator when the large correction had committed, and repeated the failed
+reports with their original arrival times. The commits alternated on an idle machine. Each is offered half of its own capacity.
+
+| Commit | Offered reports a second | Waiting reports after 120 s | Their peak | Median latency (s) |
+|---|---|---|---|---|
+| 0.3.0 | 53; 62; 74 | 72; 2,596; 3,886 | 562; 2,596; 3,886 | 1.0; 41; 49 |
+| `3cdeba06` | 105; 107; 123 | 113; 30; 126 | 1,561; 2,241; 1,696 | 0.7; 0.5; 0.6 |
+
+With the fixes, the queue was gone 30 to 50 s after the kill. The corrections were not counted.
+
 The run at 1 TB was not repeated. Its bulk corrections were about a minute apart, so only the first fix applies to it.
 
 ## Attempts that failed
