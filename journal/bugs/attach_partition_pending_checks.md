@@ -14,9 +14,5 @@
 - **Cursors:** An open cursor on the table got ALTER TABLE's error 55006, where PostgreSQL has none. The session
   now lists its open queries that neither lock nor change rows. If they account for all uses of the table, the
   rewrite proceeds, and they read the old storage. `WHERE CURRENT OF` gets 40001 while one of those is open.
-- **Open:** attach_partition_beside_locking_cursor: a cursor with `FOR UPDATE` or `FOR SHARE`, or a running statement that
-  changes rows, still gets 55006. It would have to lock the copies of rows that it has yet to read.
-  Locking in the old storage would return rows that the transaction has changed since, and `WHERE CURRENT OF` would
-  still fail, only later. Reading the cursor to its end first has the same two faults, and would lock rows of its
-  other tables that are never fetched. Mapping every old locator to its copy needs session memory for each row of the table.
+- **Locking cursors:** See [attach_partition_beside_locking_cursor](attach_partition_beside_locking_cursor.md).
 - **Test:** `tests/ddl/test_implicit_rewrites.py`, `tests/queries/sql_cases/attach_partition_pending_checks.sql`.

@@ -153,8 +153,15 @@ def test_attachment_keeps_the_pending_checks_of_new_rows(oracle, later_statement
     oracle.assert_same_result("TABLE part")
 
 
+# The session then has no room for the locators that a locking cursor needs after a rewrite.
+EXCEED_LOCATOR_LIMIT = """
+    INSERT INTO part SELECT n, 1 FROM generate_series(101, 20000) n;
+    SET mpp.session_memory_limit = '1MB'"""
+
+
 def test_attached_table_is_not_rewritten_while_in_use(connection):
     create_attachable_table(connection)
+    connection.execute(EXCEED_LOCATOR_LIMIT)
     connection.execute("""BEGIN;
         DECLARE reader CURSOR FOR TABLE part;
         DECLARE parts CURSOR FOR TABLE part FOR UPDATE""")
@@ -633,6 +640,7 @@ def test_cursor_on_a_replaced_storage_names_no_current_row(connection):
 
 def test_failed_cursor_does_not_hide_a_locking_one(connection):
     create_attachable_table(connection)
+    connection.execute(EXCEED_LOCATOR_LIMIT)
     connection.execute("BEGIN; DECLARE failing CURSOR FOR SELECT id / (id - id) FROM part")
     with pytest.raises(psycopg.errors.DivisionByZero), connection.transaction():
         connection.execute("FETCH failing")
@@ -641,9 +649,6 @@ def test_failed_cursor_does_not_hide_a_locking_one(connection):
         connection.execute(ATTACHMENT)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it would lock rows of the old storage"
-)
 def test_attachment_adds_a_key_beside_a_locking_cursor(oracle):
     create_attachable_table(oracle)
     oracle.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part FOR UPDATE")

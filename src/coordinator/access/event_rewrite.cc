@@ -1,6 +1,10 @@
 #include "coordinator/access/event_rewrite.h"
 
+#include <algorithm>
+
+#include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/query/query_settings.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
@@ -14,6 +18,22 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxBatchBytes = size_t{16} << 20;
+// The peak size of EventRewrite::copied_locators, which grows by doubling.
+constexpr size_t kBytesPerCopiedLocator = 64;
+
+// Returns false once `locators` has more than `max_count` members.
+bool try_add_visible_locators(Relation relation, Snapshot snapshot, uint64_t max_count,
+                              roaring::Roaring64Map& locators) {
+  const std::unique_ptr<DistributedQuery> scan = DistributedQuery::start_table_scan(
+      relation, snapshot, {{.column_number = kRowLocatorColumn, .type = {TypeId::kInt64}}});
+  for (Batch batch; scan->fetch_batch(batch);) {
+    const Vector column = flatten_vector(batch.columns.back());
+    locators.addMany(batch.row_count,
+                     reinterpret_cast<const uint64_t*>(column.get_values<int64_t>()));
+    if (locators.cardinality() > max_count) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -24,6 +44,27 @@ bool has_queued_events(Relation relation) {
     }
     return false;
   });
+}
+
+bool try_note_lockable_rows(Relation relation, std::span<const ReaderReference> readers) {
+  const StorageId storage_id = describe_table(relation)->schema.storage_id;
+  std::vector<Snapshot> snapshots;
+  for (const auto& [snapshot, has_row_marks] : readers) {
+    // An earlier rewrite has noted the copies for a reader of a replaced storage.
+    if (has_row_marks && !find_replaced_storage(storage_id, snapshot))
+      snapshots.push_back(snapshot);
+  }
+  if (snapshots.empty()) return true;
+  // A lock continues with the newest version of its row.
+  const LatestSnapshot latest_snapshot;
+  snapshots.push_back(latest_snapshot.get());
+  const uint64_t max_count = get_session_memory_limit_bytes() / kBytesPerCopiedLocator;
+  roaring::Roaring64Map locators;
+  for (Snapshot snapshot : snapshots) {
+    if (!try_add_visible_locators(relation, snapshot, max_count, locators)) return false;
+  }
+  get_transaction_writes().event_rows.get_versions(storage_id) |= locators;
+  return true;
 }
 
 double copy_rows_with_events(std::shared_ptr<const TableDescriptor> source, Relation relation) {

@@ -6,6 +6,7 @@
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
+#include "access/sysattr.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
 #include "utils/resowner.h"
@@ -62,11 +63,24 @@ size_t count_references(const EState& executor, PlanState* root, Relation table)
   return count;
 }
 
+bool reads_ctids(const PlannedStmt& plan) {
+  return call_postgres([&] {
+    foreach_node(RTEPermissionInfo, table, plan.permInfos) {
+      if (bms_is_member(SelfItemPointerAttributeNumber - FirstLowInvalidHeapAttributeNumber,
+                        table->selectedCols))
+        return true;
+    }
+    return false;
+  });
+}
+
 }  // namespace
 
 void register_open_reader(const QueryDesc& query) {
   const PlannedStmt& plan = *query.plannedstmt;
-  if (plan.commandType != CMD_SELECT || plan.hasModifyingCTE || plan.rowMarks != NIL) return;
+  if (plan.commandType != CMD_SELECT || plan.hasModifyingCTE) return;
+  // A change of the locked rows by those ctids would find none of them after a rewrite.
+  if (plan.rowMarks != NIL && reads_ctids(plan)) return;
   if (static bool has_callback = false; !has_callback) {
     call_postgres([] { RegisterResourceReleaseCallback(remove_released_readers, nullptr); });
     has_callback = true;
@@ -75,14 +89,15 @@ void register_open_reader(const QueryDesc& query) {
   readers[query.estate] = {query.planstate, CurrentResourceOwner};
 }
 
-std::vector<Snapshot> list_reader_snapshots(Relation table) {
-  std::vector<Snapshot> snapshots;
+std::vector<ReaderReference> list_reader_references(Relation table) {
+  std::vector<ReaderReference> references;
   for (const auto& [executor, reader] : readers) {
     const size_t count =
         call_postgres([&] { return count_references(*executor, reader.root, table); });
-    snapshots.insert(snapshots.end(), count, executor->es_snapshot);
+    references.insert(references.end(), count,
+                      {executor->es_snapshot, executor->es_plannedstmt->rowMarks != NIL});
   }
-  return snapshots;
+  return references;
 }
 
 }  // namespace mpp

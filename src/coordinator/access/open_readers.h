@@ -1,6 +1,6 @@
 #pragma once
 
-// The session's open queries that neither lock nor change rows, such as most cursors. After the
+// The session's open queries that change no rows, such as cursors. After the
 // transaction's own rewrite, they go on reading the old storage. Functions throw Error or
 // PostgresError.
 
@@ -15,7 +15,13 @@ namespace mpp {
 // Called when the executor has started.
 void register_open_reader(const QueryDesc& query);
 
-// Returns a snapshot for each reference to the table that such a query holds.
-std::vector<Snapshot> list_reader_snapshots(Relation table);
+struct ReaderReference {
+  Snapshot snapshot = nullptr;
+  // The query has a locking clause, and so finds rows by their ctids.
+  bool has_row_marks = false;
+};
+
+// Returns each reference to the table that such a query holds.
+std::vector<ReaderReference> list_reader_references(Relation table);
 
 }  // namespace mpp

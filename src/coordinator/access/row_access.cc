@@ -4,12 +4,12 @@
 
 #include <ranges>
 
-#include "common/fault_point.h"
 #include "coordinator/access/index/index_checks.h"
 #include "coordinator/access/index/index_interception.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/prefetch/upsert_prefetch.h"
+#include "coordinator/access/row_locking.h"
 #include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/foreign_key_checks.h"
@@ -17,41 +17,18 @@
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
-#include "postgres/subtransaction.h"
 
 extern "C" {
-#include "miscadmin.h"
 #include "pgstat.h"
 }
 
 namespace mpp {
 namespace {
 
-struct LockRequest {
-  RowLockMode mode = RowLockMode::kExclusive;
-  CommandId command_id = InvalidCommandId;
-  LockWaitPolicy wait_policy = LockWaitBlock;
-  // Continue with the newest version of an updated row.
-  bool follows_updates = false;
-  // PostgreSQL will ask for the newest version next, so the same round trip may lock it.
-  bool expects_recheck = false;
-  // Return TM_Updated after a key update, without waiting for the newest version.
-  bool stops_at_key_update = false;
-};
-
-bool is_own_transaction(Gxid gxid) {
-  return gxid != kInvalidGxid && gxid == GetTopFullTransactionIdIfAny().value;
-}
-
 // Returns whether no other transaction can have changed the row's status since it was cached.
 bool has_current_status(const CachedRow* row) {
   return row != nullptr && row->result.status != RowStatus::kBlocked &&
          (row->held_mode > RowLockMode::kKeyShare || is_own_transaction(row->result.creator_gxid));
-}
-
-// Returns false if `gxid` is still running. Otherwise tells its outcome to the leader of the row.
-bool settle_if_finished(Gxid gxid, int64_t locator) {
-  return wait_for_transaction(gxid, lock_shard_leader(get_locator_shard(locator)).node_index, true);
 }
 
 // Reads the version's current status. `snapshot` is an MVCC snapshot or SnapshotSelf.
@@ -67,73 +44,6 @@ bool is_row_visible(RowCache& cache, int64_t locator, Snapshot snapshot) {
     if (is_mvcc && !is_finished_in_snapshot(row.gxid, snapshot)) return true;
     if (row.status != RowStatus::kBlocked) return false;
     if (!settle_if_finished(row.gxid, locator)) return true;
-  }
-}
-
-// Returns whether `row` answers a lock request without asking the node.
-bool is_decided(const CachedRow* row, RowLockMode mode) {
-  if (row == nullptr || row->result.status == RowStatus::kBlocked) return false;
-  return row->result.status != RowStatus::kOk || row->held_mode >= mode;
-}
-
-TM_Result convert_status(const RowResult& row, const LockRequest& request,
-                         TM_FailureData& failure) {
-  failure.xmax = static_cast<TransactionId>(row.gxid);
-  failure.cmax = row.status == RowStatus::kSelfModified ? row.command_id : InvalidCommandId;
-  switch (row.status) {
-    case RowStatus::kOk:
-      return TM_Ok;
-    case RowStatus::kSelfModified:
-      failure.xmax = GetTopTransactionIdIfAny();
-      return TM_SelfModified;
-    case RowStatus::kDeleted:
-      return TM_Deleted;
-    default:
-      if (!request.follows_updates) return TM_Updated;
-      throw Error(sqlstate::kSerializationFailure,
-                  "tuple to be locked was already moved to another data node or partition due to "
-                  "concurrent update");
-  }
-}
-
-// Sets `locator` to the version that the result describes. Every retry starts from the caller's
-// version, because cleanup may remove the versions between it and the newest.
-TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
-                       const LockRequest& request, TM_FailureData& failure) {
-  const int64_t first_locator = locator;
-  RowWaiter waiter(relation, request.mode);
-  for (bool is_reply_fresh = false;; is_reply_fresh = true) {
-    locator = first_locator;
-    const CachedRow* row = cache.find_row(locator);
-    if (row != nullptr && row->has_key_update && request.stops_at_key_update) return TM_Updated;
-    if (row != nullptr && row->result.status == RowStatus::kUpdated && request.follows_updates) {
-      locator = row->successor_locator;
-      row = cache.find_row(locator);
-      if (row != nullptr && row->result.status == RowStatus::kUpdated) row = nullptr;
-    }
-    failure.ctid = make_item_pointer(locator);
-    failure.traversed = locator != first_locator;
-    if (is_decided(row, request.mode)) return convert_status(row->result, request, failure);
-
-    if (is_reply_fresh && row != nullptr) {
-      const RowResult conflict = row->result;
-      if (request.wait_policy == LockWaitBlock) {
-        waiter.wait_for_holder(get_locator_shard(first_locator), conflict);
-        hit_fault_point("row_lock_after_wait");
-      } else if (!settle_if_finished(conflict.gxid, first_locator)) {
-        if (request.wait_policy == LockWaitSkip) return TM_WouldBlock;
-        throw_error("55P03", "could not obtain lock on row in relation \"{}\"",
-                    RelationGetRelationName(relation));
-      }
-    }
-    note_row_lock_request(request.mode, is_reply_fresh ? 0 : 1);
-    // Otherwise PostgreSQL retries the key lookup of ON CONFLICT, or raises a serialization
-    // failure.
-    const bool needs_newest_version = request.follows_updates || request.expects_recheck;
-    cache.request_rows({&first_locator, 1}, {.mode = request.mode,
-                                             .command_id = request.command_id,
-                                             .is_newest_version_requested = needs_newest_version,
-                                             .may_be_removed = !needs_newest_version});
   }
 }
 
@@ -164,14 +74,6 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
   return TM_Ok;
 }
 
-bool is_any_column_changed(const RowCache& cache, std::span<const ColumnNumber> columns,
-                           const CachedRow& old_row, TupleTableSlot* new_slot) {
-  return !std::ranges::all_of(columns, [&](ColumnNumber column) {
-    return cache.get_converter().is_column_equal(cache.get_table().get_column_index(column),
-                                                 *old_row.batch, old_row.row_index, new_slot);
-  });
-}
-
 // An upsert looks its key up again after a concurrent update, and the next transaction in the row's
 // queue would overtake it every time. After the second time, it queues for the newest version.
 void queue_for_missed_row(Relation relation, int64_t locator, const LockRequest& request) {
@@ -192,58 +94,6 @@ roaring::Roaring64Map& get_locked_locators(const RowCache& cache) {
 
 roaring::Roaring64Map& get_exclusive_locators(const RowCache& cache) {
   return get_transaction_writes().exclusive_locators[cache.get_table().schema.storage_id];
-}
-
-// lock_version() stops at the first version that the transaction has changed. After another
-// transaction's update, a heap continues to the last one, whose command decides whether the
-// statement skips the row or fails.
-TM_Result lock_last_version(Relation relation, RowCache& cache, int64_t& locator,
-                            const LockRequest& request, TM_FailureData& failure) {
-  const int64_t first_locator = locator;
-  TM_Result result = lock_version(relation, cache, locator, request, failure);
-  if (result != TM_SelfModified || !failure.traversed) return result;
-  locator = first_locator;
-  const RowResult last = follow_moves(cache, locator);
-  result = last.status == RowStatus::kOk ? lock_version(relation, cache, locator, request, failure)
-                                         : convert_status(last, request, failure);
-  failure.traversed = true;
-  if (last.status == RowStatus::kSelfModified &&
-      has_partition_move_since(relation->rd_id, last.command_id)) {
-    throw Error(
-        sqlstate::kSerializationFailure,
-        "tuple to be locked was already moved to another partition due to concurrent update");
-  }
-  return result;
-}
-
-// Only a key update conflicts with FOR KEY SHARE, so PostgreSQL neither rechecks nor fails for
-// another one. The lock covers all versions of the row.
-TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, const LockRequest& request,
-                   TupleTableSlot* scratch_slot, TM_FailureData& failure) {
-  const int64_t first_locator = locator;
-  LockRequest newest_request = request;
-  newest_request.follows_updates = true;
-  // A foreign key's query, which runs in that security context, needs only the key to be intact. A
-  // few key updates are none to a heap, and must not fail it.
-  newest_request.stops_at_key_update = !request.follows_updates && !InNoForceRLSOperation();
-  const TM_Result result = lock_version(relation, cache, locator, newest_request, failure);
-  // The transaction's own change of a later version conflicts with its lock no more than that
-  // update.
-  if ((result != TM_Ok && result != TM_SelfModified) || !failure.traversed) return result;
-  bool has_conflict = request.follows_updates && cache.find_row(first_locator)->has_key_update;
-  if (!has_conflict) {
-    // The data nodes do not know the key updates from before kOriginStampVersion.
-    cache.store_row(cache.load_row(locator), locator, scratch_slot);
-    has_conflict = is_any_column_changed(cache, cache.get_table().key_columns,
-                                         cache.load_row(first_locator), scratch_slot);
-  }
-  locator = first_locator;
-  if (!has_conflict) {
-    failure.traversed = false;
-    return TM_Ok;
-  }
-  return request.follows_updates ? lock_last_version(relation, cache, locator, request, failure)
-                                 : TM_Updated;
 }
 
 void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xmax) {
@@ -352,12 +202,17 @@ void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
       return;
     }
     // The ctid may be that of a cursor which reads a replaced storage.
-    for (Snapshot snapshot : list_reader_snapshots(scan->rs_rd)) {
-      if (find_replaced_storage(cache.get_table().schema.storage_id, snapshot))
+    const StorageId storage_id = cache.get_table().schema.storage_id;
+    for (const auto& [snapshot, has_row_marks] : list_reader_references(scan->rs_rd)) {
+      if (!has_row_marks && find_replaced_storage(storage_id, snapshot))
         throw_outdated_snapshot(scan->rs_rd);
     }
-    const int64_t locator =
+    const int64_t cursor_locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
+    const auto [locator, replaced_table] =
+        get_transaction_writes().event_rows.find_version(storage_id, cursor_locator);
+    if (replaced_table) throw_outdated_snapshot(scan->rs_rd);
+    if (locator != cursor_locator) *item_pointer = make_item_pointer(locator);
     if (cache.load_row(locator).result.status != RowStatus::kSelfModified) return;
     throw Error(sqlstate::kFeatureNotSupported,
                 "WHERE CURRENT OF cannot change the same row of a distributed table twice", "",
@@ -489,33 +344,6 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
   return outcome;
 }
 
-// Returns false if SKIP LOCKED must skip the row, and throws if NOWAIT must fail. Keeps no lock.
-bool probe_row_lock(Relation relation, int64_t locator, const LockRequest& request) {
-  struct ProbeResult {
-    TM_Result status;
-  };
-  get_write_buffers().flush_all();
-  try {
-    run_in_subtransaction([&] {
-      TM_FailureData failure;
-      throw ProbeResult{lock_version(relation, get_row_cache(relation), locator, request, failure)};
-    });
-  } catch (const ProbeResult& result) {
-    return result.status != TM_WouldBlock;
-  }
-  pg_unreachable();
-}
-
-// The lock of a table with a checked index precedes those of its rows, because a writer holds it
-// while it waits for a row. Returns false if the row is skipped.
-bool lock_table_before_row(Relation relation, int64_t locator, const LockRequest& request) {
-  if (request.mode == RowLockMode::kKeyShare || try_lock_checked_table(relation)) return true;
-  if (request.wait_policy != LockWaitBlock && !probe_row_lock(relation, locator, request))
-    return false;
-  lock_checked_table(relation);
-  return true;
-}
-
 TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snapshot*/,
                    TupleTableSlot* slot, CommandId command_id, LockTupleMode mode,
                    LockWaitPolicy wait_policy, uint8 flags, TM_FailureData* failure) {
@@ -526,11 +354,15 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
                               .command_id = command_id,
                               .wait_policy = wait_policy,
                               .follows_updates = (flags & TUPLE_LOCK_FLAG_FIND_LAST_VERSION) != 0};
+    if (get_transaction_writes().event_rows.is_replaced(describe_table(relation)->schema.storage_id,
+                                                        locator)) {
+      const TM_Result result = lock_replaced_row(relation, locator, request, slot, *failure);
+      if (result == TM_Ok) *item_pointer = slot->tts_tid;
+      return result;
+    }
     if (!lock_table_before_row(relation, locator, request)) return TM_WouldBlock;
     RowCache& cache = get_row_cache(relation);
-    const TM_Result result = mode == LockTupleKeyShare
-                                 ? lock_key(relation, cache, locator, request, slot, *failure)
-                                 : lock_last_version(relation, cache, locator, request, *failure);
+    const TM_Result result = lock_in_mode(relation, cache, locator, request, slot, *failure);
     if (result == TM_Updated && mode != LockTupleKeyShare && !IsolationUsesXactSnapshot())
       queue_for_missed_row(relation, locator, request);
     if (result != TM_Ok) return result;

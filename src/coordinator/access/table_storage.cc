@@ -292,9 +292,11 @@ void retire_storages(const std::vector<StorageId>& storage_ids) {
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
   call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
   // Any other use may hold locators of the old storage, and gets ALTER TABLE's error.
-  if (relation->rd_refcnt != 1 + std::ssize(list_reader_snapshots(relation)))
+  const std::vector<ReaderReference> readers = list_reader_references(relation);
+  if (relation->rd_refcnt != 1 + std::ssize(readers) || !try_note_lockable_rows(relation, readers))
     call_postgres([&] { CheckTableNotInUse(relation, "rewrite"); });
-  const bool has_events = has_queued_events(relation);
+  const bool has_events =
+      has_queued_events(relation) || std::ranges::any_of(readers, &ReaderReference::has_row_marks);
   if (has_events) get_write_buffers().flush_all();
   Snapshot outdated_snapshot = find_outdated_snapshot(relation);
   const std::shared_ptr<const TableDescriptor> source = describe_table(relation);

@@ -18,11 +18,14 @@ void EventRows::add_rewrite(StorageId target_storage_id, EventRewrite rewrite) {
   rewrites_[target_storage_id] = std::move(rewrite);
 }
 
-EventRow EventRows::find_version(StorageId storage_id, int64_t locator) const {
+bool EventRows::is_replaced(StorageId storage_id, int64_t locator) const {
   const auto entry = rewrites_.find(storage_id);
-  if (entry == rewrites_.end() || get_locator_row_id(locator) >= entry->second.min_row_id)
-    return {locator};
-  const EventRewrite& rewrite = entry->second;
+  return entry != rewrites_.end() && get_locator_row_id(locator) < entry->second.min_row_id;
+}
+
+EventRow EventRows::find_version(StorageId storage_id, int64_t locator) const {
+  if (!is_replaced(storage_id, locator)) return {locator};
+  const EventRewrite& rewrite = rewrites_.at(storage_id);
   EventRow row = find_version(rewrite.source->schema.storage_id, locator);
   if (row.replaced_table) return row;
   const auto copy = rewrite.copied_locators.find(row.locator);

@@ -1,7 +1,8 @@
 #pragma once
 
-// Keeps the ctids of queued trigger events valid when their table is rewritten. A ctid does not
-// name its storage, so the new storage gets only higher row ids than those of the events.
+// Keeps the ctids of queued trigger events and of locking cursors valid when their table is
+// rewritten. A ctid does not name its storage, so the new storage gets only higher row ids than
+// those of the events.
 
 #include <absl/container/flat_hash_map.h>
 
@@ -35,12 +36,14 @@ class EventRows {
   void add_version(StorageId storage_id, int64_t locator) {
     locators_[storage_id].add(static_cast<uint64_t>(locator));
   }
-  [[nodiscard]] const roaring::Roaring64Map& get_versions(StorageId storage_id) {
+  [[nodiscard]] roaring::Roaring64Map& get_versions(StorageId storage_id) {
     return locators_[storage_id];
   }
   // Returns a row id above those of all versions of the storage to which an event may refer.
   [[nodiscard]] RowId choose_min_row_id(StorageId storage_id);
   void add_rewrite(StorageId target_storage_id, EventRewrite rewrite);
+  // Returns whether the locator is of a storage that `storage_id` has replaced.
+  [[nodiscard]] bool is_replaced(StorageId storage_id, int64_t locator) const;
   // Returns where the version is now, if `storage_id` is its table's current storage.
   [[nodiscard]] EventRow find_version(StorageId storage_id, int64_t locator) const;
 

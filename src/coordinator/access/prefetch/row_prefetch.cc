@@ -13,6 +13,7 @@
 #include "coordinator/access/prefetch/read_ahead.h"
 #include "coordinator/access/prefetch/scan_order.h"
 #include "coordinator/access/prefetch/upsert_prefetch.h"
+#include "coordinator/catalog/uncommitted_rewrites.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/lock_order.h"
@@ -426,6 +427,9 @@ void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
     if (row_mark.prti != static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks))->rowmark->prti)
       return;
     if (!is_distributed_table(row_mark.relation)) continue;
+    if (find_replaced_storage(describe_table(row_mark.relation)->schema.storage_id,
+                              node->ps.state->es_snapshot))
+      return;
     // Such a statement takes the table's lock at its first row that is not locked.
     if (row_mark.waitPolicy != LockWaitBlock &&
         describe_table(row_mark.relation)->has_checked_index) {
