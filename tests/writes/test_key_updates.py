@@ -4,6 +4,7 @@ import pytest
 
 from harness.interleaving import run_interleaving
 from harness.oracle import Oracle
+from harness.shards import ROW_SHARD
 
 TABLES = """
     CREATE TABLE t (id int PRIMARY KEY, code int, amount int, UNIQUE (id, code));
@@ -93,9 +94,9 @@ def test_distribution_key_is_no_unique_key(
     oracle.execute("""
         CREATE TABLE t (id int) WITH (mpp.distributed_by = 'id');
         INSERT INTO t SELECT generate_series(1, 1000)""")
-    # The high bits of a ctid's block number are the shard id.
-    ((old_id, new_id),) = oracle.mpp.execute("""
-        SELECT min(id), max(id) FROM t GROUP BY floor((ctid::text::point)[0] / 2 ^ 18) LIMIT 1""")
+    ((old_id, new_id),) = oracle.mpp.execute(
+        f"SELECT min(id), max(id) FROM t GROUP BY {ROW_SHARD} LIMIT 1"
+    )
     oracle.execute(f"""BEGIN ISOLATION LEVEL {level};
         DECLARE locked_rows CURSOR FOR SELECT id FROM t WHERE id = {old_id} FOR KEY SHARE""")
     Oracle(connect(), connect_reference()).execute(f"""
