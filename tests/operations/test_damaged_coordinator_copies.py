@@ -3,9 +3,10 @@
 import hashlib
 import re
 
+import pytest
 from test_backup_completeness import edit_manifest
 
-from harness import run_mppctl
+from harness import Cluster, run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query
 from harness.backups import restore_backup
 from harness.commands import get_mppctl_error
@@ -88,3 +89,53 @@ def test_attachment_keeps_the_last_intact_copy(tmp_path):
         hosts.coordinator.kill()
         hosts.promote()
         assert hosts.fetch_balance() == 0
+
+
+@pytest.fixture
+def backup(start_cluster, tmp_path):
+    """A backup whose WAL does not rewrite the list of snapshots."""
+    cluster = start_cluster(1)
+    create_accounts(cluster)
+    cluster.execute("SELECT mpp.create_snapshot('first')")
+    # The start records the outcome of that transaction in the list.
+    cluster.stop(cluster.coordinator)
+    cluster.start()
+    run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+@pytest.fixture
+def restored(tmp_path):
+    cluster = Cluster(tmp_path / "restored", 1)
+    yield cluster
+    run_mppctl("stop", "--dir", cluster.directory, "--immediate", check=False)
+    cluster.close()
+
+
+def test_restore_refuses_a_damaged_file_before_it_installs_a_server(backup, restored):
+    arguments = ("--from", backup, "--dir", restored.directory, "--port", restored.port)
+    for name, message in [
+        ("global/9876", 'file "global/9876"'),
+        ("global/9880", 'file "global/9880"'),
+        ("backup_label", "no start position"),
+    ]:
+        path = backup / "coordinator" / name
+        content = path.read_bytes()
+        replace_backup_file(backup, path, b"")
+        assert message in get_mppctl_error("restore", *arguments, "--timeout=5")
+        assert not list(restored.directory.glob("*/PG_VERSION"))
+        replace_backup_file(backup, path, content)
+
+
+def test_restore_continues_after_a_damaged_snapshot_list_is_dropped(backup, restored):
+    replace_backup_file(backup, backup / "coordinator/global/9882", b"")
+    arguments = ("--from", backup, "--dir", restored.directory, "--port", restored.port)
+    run_mppctl("restore", *arguments, "--timeout=1", check=False)
+    wait_until(lambda: '"global/9882"' in restored.coordinator.read_log())
+    assert run_mppctl("restore", *arguments, "--timeout=1", check=False).returncode != 0
+    run_mppctl("stop", "--dir", restored.directory)
+    for name in ("global/9882", "global/9883"):
+        (restored.coordinator.data_directory / name).unlink()
+    run_mppctl("restore", *arguments)
+    assert restored.fetch_value(make_balance_query()) == 0
+    assert restored.execute("TABLE mpp.snapshots") == []

@@ -3,17 +3,13 @@
 import pytest
 from test_backup import back_up, backup_root, create_amounts  # noqa: F401
 
+from harness import run_mppctl
 from harness.accounts import run_in_background
 
-SKIPS_PART = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the configured nodes are visited"
-)
 
-
-@pytest.mark.parametrize("node_count", [3, pytest.param(2, marks=SKIPS_PART)])
-def test_repeated_backup_after_a_resize(start_cluster, backup_root, node_count):  # noqa: F811
-    cluster = start_cluster(3, has_mirrors=True)
-    node, backup = cluster.data_nodes[2], backup_root / "backup"
+def fail_last_step(cluster, backup):
+    """Returns the path of the copy of the manifest that data2 could not write."""
+    node = cluster.data_nodes[2]
     create_amounts(cluster, "amounts")
     node.arm_fault("backup_after_segment", "pause")
     attempt = run_in_background(back_up, cluster, backup, "--on-nodes")
@@ -23,6 +19,34 @@ def test_repeated_backup_after_a_resize(start_cluster, backup_root, node_count):
     node.disarm_all_faults()
     assert attempt.exception()
     part_manifest.rmdir()
+    return part_manifest
+
+
+@pytest.mark.parametrize("node_count", [3, 2])
+def test_repeated_backup_after_a_resize(start_cluster, backup_root, node_count):  # noqa: F811
+    cluster, backup = start_cluster(3, has_mirrors=True), backup_root / "backup"
+    part_manifest = fail_last_step(cluster, backup)
     cluster.resize(node_count)
+    back_up(cluster, backup, "--on-nodes")
+    assert part_manifest.read_text() == (backup / "manifest.json").read_text()
+    assert part_manifest.stat().st_uid == part_manifest.parent.stat().st_uid
+    run_mppctl("verify-backup", "--from", backup)
+
+
+def test_repeated_backup_without_the_option(start_cluster, backup_root):  # noqa: F811
+    cluster, backup = start_cluster(3), backup_root / "backup"
+    part_manifest = fail_last_step(cluster, backup)
+    back_up(cluster, backup)
+    assert part_manifest.read_text() == (backup / "manifest.json").read_text()
+
+
+def test_repeated_backup_fails_for_an_unreachable_part(start_cluster, backup_root):  # noqa: F811
+    cluster, backup = start_cluster(3), backup_root / "backup"
+    part_directory = fail_last_step(cluster, backup).parent
+    cluster.resize(2)
+    # The coordinator's machine has an empty directory for a part on another machine's disk.
+    part_directory.rename(backup_root / "other_machine")
+    part_directory.mkdir()
     result = back_up(cluster, backup, "--on-nodes", check=False)
-    assert part_manifest.exists() or result.returncode != 0
+    assert result.returncode != 0
+    assert 'the node of part "data2" has been removed' in result.stderr

@@ -99,6 +99,13 @@ std::map<std::string, std::string> index_segment_paths(const Manifest& manifest)
   return paths;
 }
 
+// Returns the owner of `path` if this process is root.
+std::optional<Account> find_owner_account(const fs::path& path) {
+  struct stat status;
+  check_system_call(stat(path.c_str(), &status), "find", path);
+  return geteuid() == 0 ? std::optional(Account{status.st_uid, status.st_gid}) : std::nullopt;
+}
+
 // Writes one data node's part, on this machine or on the node's.
 struct PartWriter {
   Connection& open_connection(const ClusterConfig& config) {
@@ -183,7 +190,7 @@ class Backup {
                            ? Manifest()
                            : read_manifest(options.base_backup_directory)),
         coordinator_(connect_to_node(config_, coordinator)),
-        manifest_{.settings = config.settings} {
+        manifest_{.settings = config.settings, .are_parts_on_nodes = options.is_backup_on_nodes} {
     choose_shard_sources(coordinator_, failed_sources_);
     const auto tablespaces = coordinator_.execute_statement(
         "SELECT spcname FROM pg_tablespace WHERE pg_tablespace_location(oid) LIKE '/%'");
@@ -250,7 +257,8 @@ class Backup {
                     options_.is_backup_on_nodes};
     if (part.is_on_node) {
       // The node may see this directory too, and may run as another user.
-      const std::optional<Account> account = find_server_account();
+      const std::optional<Account> account =
+          find_owner_account(cluster_directory_ / coordinator_node_.name);
       // That user could not replace the files of an interrupted attempt without --on-nodes.
       if (struct stat status; account && lstat(part.directory.c_str(), &status) == 0 &&
                               S_ISDIR(status.st_mode) && status.st_uid == 0) {
@@ -262,13 +270,6 @@ class Backup {
       set_owner(part.directory, account);
     }
     return part;
-  }
-
-  [[nodiscard]] std::optional<Account> find_server_account() const {
-    const fs::path path = cluster_directory_ / coordinator_node_.name;
-    struct stat status;
-    check_system_call(stat(path.c_str(), &status), "find", path);
-    return geteuid() == 0 ? std::optional(Account{status.st_uid, status.st_gid}) : std::nullopt;
   }
 
   // Adds a replica of each shard of `map` to the manifest. Throws if the parts have none, as when
@@ -485,23 +486,39 @@ class Backup {
   uint64_t reused_bytes_ = 0;
 };
 
+// A resize may have removed the part's node since an earlier command wrote the part.
+void copy_manifest_to_part(const ClusterConfig& config, size_t data_index,
+                           const fs::path& part_directory, const std::string& text) {
+  if (const std::span<const NodeConfig> nodes = config.get_data_nodes();
+      data_index < nodes.size()) {
+    connect_to_node(config, nodes[data_index])
+        .fetch_bytes("SELECT mpp.finish_backup_part($1, $2)", {part_directory, text});
+    return;
+  }
+  // If the part is on another machine's disk, this machine has only an empty directory.
+  if (!fs::exists(part_directory / mpp::kRestoredRecordsFileName)) {
+    throw_error("the node of part \"{}\" has been removed from the cluster",
+                part_directory.filename().string());
+  }
+  write_file(part_directory / mpp::kManifestFileName, text, 0600,
+             find_owner_account(part_directory));
+}
+
 // The steps after the manifest, which a repeated command can take too.
 void finish_backup(const ClusterConfig& config, const Options& options,
                    const fs::path& output_directory, const Manifest& manifest) {
   const std::string text = read_file(output_directory / mpp::kManifestFileName).value();
-  const std::span<const NodeConfig> nodes = config.get_data_nodes();
   try {
-    run_in_parallel(nodes.size(), [&](size_t index) {
+    run_in_parallel(manifest.data_node_count, [&](size_t index) {
       const std::string name = get_backup_node_name(index);
-      if (!options.is_backup_on_nodes || !manifest.has_part(name)) return;
-      connect_to_node(config, nodes[index])
-          .fetch_bytes("SELECT mpp.finish_backup_part($1, $2)", {output_directory / name, text});
+      if ((manifest.are_parts_on_nodes || options.is_backup_on_nodes) && manifest.has_part(name))
+        copy_manifest_to_part(config, index, output_directory / name, text);
     });
   } catch (const std::runtime_error& error) {
     throw_error(
-        "the backup is complete, but its {} must be copied to the other machines, as a repeated "
-        "command does: {}",
-        mpp::kManifestFileName, error.what());
+        "the backup is complete, but a part lacks its copy of {}: {}\nRepeat the command, or copy "
+        "that file into each part and remove \"{}\".",
+        mpp::kManifestFileName, error.what(), (output_directory / kUnfinishedMarkerName).string());
   }
   fs::remove(output_directory / kUnfinishedMarkerName);
   fmt::print("The backup in \"{}\" is complete. It has the commits up to {}.\n",

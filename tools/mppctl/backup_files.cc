@@ -19,7 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReplica, shard_id, replica_id)
 namespace mppctl {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, consistent_at, data_node_count, settings,
-                                                directories, files, replicas, cluster_version)
+                                                directories, files, replicas, cluster_version,
+                                                are_parts_on_nodes)
 
 namespace {
 

@@ -31,6 +31,8 @@ struct Manifest {
   std::map<std::string, std::set<mpp::ShardReplica>> replicas;
   // The active cluster version. 0 before release 0.3.0.
   uint32_t cluster_version = 0;
+  // Whether the data nodes have written their parts. Always false before release 0.3.1.
+  bool are_parts_on_nodes = false;
 
   // A data node that was down has no part.
   [[nodiscard]] bool has_part(const std::string& name) const;

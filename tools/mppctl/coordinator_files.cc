@@ -51,14 +51,16 @@ bool is_block_needed(std::string_view path, std::string_view file_bytes, size_t 
 
 // Recovery rewrites the blocks that have changed since `redo_position`. `read_bytes` returns an
 // empty string for a missing file.
-void check_blocks(uint64_t redo_position,
+void check_blocks(uint64_t redo_position, SnapshotListCheck snapshot_check,
                   absl::FunctionRef<std::string(const std::string& path)> read_bytes) {
   const std::string positions = read_bytes(kBlockPositionFilePath);
   size_t offset = kPageHeaderBytes;
   for (const std::string path : {kClusterFilePath, kLayoutFilePath, kSnapshotFilePath}) {
     const std::string bytes = read_bytes(path);
     // The operator removes both files to drop all snapshots.
-    if (path == kSnapshotFilePath && bytes.empty() && read_bytes(kSnapshotMarkerFilePath).empty())
+    if (path == kSnapshotFilePath &&
+        (snapshot_check == SnapshotListCheck::kSkipped ||
+         (bytes.empty() && read_bytes(kSnapshotMarkerFilePath).empty())))
       return;
     for (size_t number = 0; number < kTrackedBlockCount; ++number) {
       const auto position = read_value<uint64_t>(positions, offset + number * sizeof(uint64_t));
@@ -89,7 +91,8 @@ std::string read_payload(std::string_view file_bytes) {
   return bytes;
 }
 
-void check_copied_coordinator_files(const fs::path& data_directory) {
+void check_copied_coordinator_files(const fs::path& data_directory,
+                                    SnapshotListCheck snapshot_check) {
   const auto read_bytes = [&](const std::string& path) {
     return read_file(data_directory / path).value_or("");
   };
@@ -99,13 +102,13 @@ void check_copied_coordinator_files(const fs::path& data_directory) {
     throw_error("the backup_label in \"{}\" has no start position", data_directory.string());
   check_blocks(
       (std::stoull(match.str(1), nullptr, 16) << 32) | std::stoull(match.str(2), nullptr, 16),
-      read_bytes);
+      snapshot_check, read_bytes);
 }
 
 void check_coordinator_files(Connection& coordinator) {
   const uint64_t redo_position = std::stoull(
       coordinator.fetch_value("SELECT (pg_control_checkpoint()).redo_lsn - '0/0'::pg_lsn"));
-  check_blocks(redo_position, [&](const std::string& path) {
+  check_blocks(redo_position, SnapshotListCheck::kRequired, [&](const std::string& path) {
     return coordinator.fetch_bytes("SELECT pg_read_binary_file($1, true)", {path}).value_or("");
   });
 }

@@ -68,10 +68,14 @@ class BackupReader {
       sync_path(target / *relative_path);
       set_owner(target / *relative_path, account);
     }
+    const fs::path node_directory = target.empty() ? directory_ / node_name : target;
     if (node_name == kBackupCoordinatorName) {
+      // The restored server refuses a damaged snapshot list too, and the operator can then drop it.
+      // A refusal here would leave no way to the backup's current rows.
+      check_copied_coordinator_files(node_directory, target.empty() ? SnapshotListCheck::kRequired
+                                                                    : SnapshotListCheck::kSkipped);
       check_backup_wal(directory_);
     } else {
-      const fs::path node_directory = target.empty() ? directory_ / node_name : target;
       for (const auto& [path, byte_count] : mpp::list_part_segments(node_directory)) {
         mpp::verify_segment_file(node_directory / path, {}, byte_count);
       }
@@ -350,8 +354,6 @@ void verify_backup(const Options& options) {
       backup.copy_node(node_names[index], {}, std::nullopt, progress);
     });
   }
-  if (std::ranges::count(node_names, std::string(kBackupCoordinatorName)) > 0)
-    check_copied_coordinator_files(options.backup_directory / kBackupCoordinatorName);
   if (options.node_names.empty() &&
       !try_check_layout_file(backup.get_manifest(), options.backup_directory)) {
     throw_error(
