@@ -244,7 +244,9 @@ class RetryingQuery final : public DistributedQuery {
                            : ReturnedRows(kMaxUnreplicatedHistoryBytes)) {}
 
   bool fetch_batch(Batch& batch) override {
-    if (attempt_ && attempt_->reclaim_nodes() && retry_.has_retired_node(attempt_->get_nodes())) {
+    const bool had_released_nodes = attempt_ && attempt_->reclaim_nodes();
+    if (had_released_nodes) retry_.reset_limits_after_map_change();
+    if (had_released_nodes && retry_.has_retired_node(attempt_->get_nodes())) {
       last_error_ = {std::string(sqlstate::kConnectionFailure),
                      "a data node of the query was stopped, and its repetition has other rows"};
       attempt_.reset();

@@ -110,6 +110,10 @@ bool ReadRetry::should_retry(const Error& error) {
   return true;
 }
 
+void ReadRetry::reset_limits_after_map_change() {
+  if (get_shard_map()->version != map_version_) connection_failure_count_ = refusal_count_ = 0;
+}
+
 bool ReadRetry::has_retired_node(std::span<const NodeIndex> node_indexes) const {
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   return map->version != map_version_ && !std::ranges::all_of(node_indexes, [&](NodeIndex index) {

@@ -25,6 +25,9 @@ class ReadRetry {
   void start_attempt();
   // Returns true, after a short wait, if another attempt may avoid `error`.
   bool should_retry(const Error& error);
+  // For an attempt that has returned new rows and then let its nodes be stopped. If the map has
+  // changed since its start, as each planned stop does, the limits of should_retry() begin again.
+  void reset_limits_after_map_change();
   // Returns whether one of the attempt's nodes has lost all its replicas, and so may be stopped.
   [[nodiscard]] bool has_retired_node(std::span<const NodeIndex> node_indexes) const;
   // Returns whether to abandon the attempt on `node_indexes`. `choose_nodes` returns the nodes that
