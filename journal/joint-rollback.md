@@ -44,21 +44,27 @@ must block no restart. Only what has survived the rollback can tell these cases 
 | Evidence | Verdict |
 |---|---|
 | The configuration lists a node that the disk lacks | Awaited without a timeout, unless the layout shows that a shrink or a failed growth has replaced that list. A standby's machine keeps such a list |
-| The configuration has no `drained = true` for a node that the disk drains | Not used. The configuration from before the drain, which a standby's machine keeps, is the same |
+| The stored configuration has no `drained = true` for a node that the disk drains | Not used. The one from before the drain, which a standby's machine keeps, is the same |
+| The file of `--config` has a node in use that the disk has drained or removed | Awaited without a timeout. The manual gives the edited file to all machines, so only an outdated file or a failed growth waits in vain |
 | `mppctl resize` stores the map's version beside the data directories | Chosen. A disk with a lower version is old, and awaits every node. An outdated file is only a weaker bound, so it blocks no restart |
 
-One case is left: X was drained on the old disk, or in a list that it had replaced; X stays down; and the server's machine has no record of the later resize, because
-its whole directory was rolled back or the resize ran on the other machine. Every disk and file that can be read then equals that of a cluster which
-has stopped X for good and lost power. A rule that waits here blocks each such restart. `test_rolled_back_machine_awaits_a_formerly_drained_node` is its expected failure.
+One case is left: X was drained on the old disk, or is not in its list; X stays down; the server's machine has no record of the later resize; and the start
+gets no configuration file that shows it. Every disk and file that can be read then equals that of a cluster which has stopped X for good and lost power.
+If X is in no list, nothing has its address, and no rule can ask it. If X is drained, a rule could wait, but then for every cluster that has lost a node: only
+the last entries can be deleted, so each of its later restarts would need `--force`, which also skips the check of all other nodes. A mark for a node that is gone
+for good would end that, and the same loss would follow once a new machine takes that entry. Neither was built.
+`test_rolled_back_configuration_awaits_a_formerly_drained_node` is the expected failure.
 
 ## Cost
 
 After a restart of the whole cluster, one broken machine keeps it down until `mppctl start --force`, where 0.3.0 served after 5 s.
 `--force` first gives the running nodes 2 s to object. A node that was appended to the configuration, but never started, counts as such a machine.
+So does a stopped node that an outdated file of `--config` still has in use.
 
 ## What remains
 
 If every awaited node that knows a commit is rolled back, no fix exists. Take the history in which all servers lost power when the copies were
-made: it has no such commit, and must restart without an operator. The disks of both histories are equal, so no rule can tell them apart.
+made: it has no such commit, and must restart without an operator. The disks of both histories are equal, and every node answers, so there is
+nothing to wait for. Only an operator's confirmation after each restart of the whole cluster would prevent the loss.
 That takes the coordinator and half of the nodes, or four witnesses, and the others must miss the synchronization that runs every 0.5 s.
 `test_rollback_of_every_informed_disk_is_detected` has that case as an expected failure.

@@ -12,5 +12,8 @@ inline constexpr char kEditedNodesMarkerName[] = "mpp_edited_nodes";
 // cluster's directory, and so outlasts a rollback of the data directory, which gets it at each
 // start.
 inline constexpr char kResizeMapVersionFileName[] = "resize_map_version";
+// Has the indexes of the data nodes that are not drained in the file that the operator has passed
+// to this start. It is absent after a start with the stored configuration, which may be outdated.
+inline constexpr char kRequiredNodesFileName[] = "mpp_required_nodes";
 
 }  // namespace mpp

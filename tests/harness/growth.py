@@ -4,14 +4,20 @@ import subprocess
 from collections.abc import Sequence
 
 from harness.accounts import run_in_background
+from harness.cluster import run_mppctl
 from harness.hosts import Hosts
 from harness.node import Node
 
 
-def start_nodes(hosts: Hosts, nodes: Sequence[Node]) -> list[subprocess.CompletedProcess[str]]:
+def start_nodes(
+    hosts: Hosts, nodes: Sequence[Node], has_config_file: bool = True
+) -> list[subprocess.CompletedProcess[str]]:
     """Starts the servers concurrently. The cluster need not serve afterwards."""
 
     def start_node(node: Node) -> subprocess.CompletedProcess[str]:
+        if not has_config_file:
+            directory = node.data_directory.parent
+            return run_mppctl("start", "--dir", directory, "--timeout=3", check=False)
         return hosts.run("start", node, "--timeout=3", check=False)
 
     return [run.result() for run in [run_in_background(start_node, node) for node in nodes]]

@@ -65,7 +65,8 @@ def test_old_disk_awaits_the_stopped_node_of_a_later_resize(hosts, history):
         shrink_to_first_node(hosts, is_drained=history == "drained")
     roll_back_growth(hosts)
     hosts.data_nodes[1].kill()
-    start_nodes(hosts, list_base_servers(hosts))
+    # Only the machine's record of the resize shows that the node may be in use.
+    start_nodes(hosts, list_base_servers(hosts), has_config_file=False)
     assert_data1_is_awaited(hosts)
     start_nodes(hosts, [hosts.data_nodes[1]])
     wait_until(lambda: "old copy" in fetch_error(hosts))
@@ -76,28 +77,51 @@ def test_objection_of_a_drained_node_outlasts_its_stop(hosts):
     roll_back_growth(hosts)
     # The machine has no record of the resize if its whole directory is rolled back.
     (hosts.coordinator.data_directory.parent / "resize_map_version").unlink(missing_ok=True)
-    start_nodes(hosts, list_base_servers(hosts))
+    start_nodes(hosts, list_base_servers(hosts), has_config_file=False)
     wait_until(lambda: "old copy" in fetch_error(hosts))
     hosts.data_nodes[1].kill()
     assert_data1_is_awaited(hosts)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the disks equal those of a cluster with a lost drained node"
-)
-def test_rolled_back_machine_awaits_a_formerly_drained_node(hosts):
-    shrink_to_first_node(hosts, is_drained=True)
+def roll_back_machines(hosts):
+    """As roll_back_growth(), and stops data1. No machine keeps a record of the resize."""
     roll_back_growth(hosts)
     (hosts.coordinator.data_directory.parent / "resize_map_version").unlink(missing_ok=True)
     hosts.data_nodes[1].kill()
+
+
+def test_rolled_back_machine_awaits_a_formerly_drained_node(hosts):
+    shrink_to_first_node(hosts, is_drained=True)
+    roll_back_machines(hosts)
     start_nodes(hosts, list_base_servers(hosts))
     assert_data1_is_awaited(hosts)
 
 
-def restart_base_servers(hosts):
+def test_rolled_back_machine_awaits_a_formerly_removed_node(hosts):
+    shrink_to_first_node(hosts, is_drained=False)
+    roll_back_machines(hosts)
+    start_nodes(hosts, list_base_servers(hosts))
+    assert_data1_is_awaited(hosts)
+    start_nodes(hosts, [hosts.data_nodes[1]])
+    wait_until(lambda: "old copy" in fetch_error(hosts))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    reason="all disks and files equal those of a cluster with a lost drained node",
+)
+def test_rolled_back_configuration_awaits_a_formerly_drained_node(hosts):
+    shrink_to_first_node(hosts, is_drained=True)
+    roll_back_machines(hosts)
+    hosts.set_data_nodes(2, drained_index=1)
+    start_nodes(hosts, list_base_servers(hosts))
+    assert_data1_is_awaited(hosts)
+
+
+def restart_base_servers(hosts, has_config_file=True):
     for node in list_base_servers(hosts):
         node.kill()
-    return start_nodes(hosts, list_base_servers(hosts))
+    return start_nodes(hosts, list_base_servers(hosts), has_config_file)
 
 
 @pytest.mark.parametrize("is_running", [False, True])
@@ -107,15 +131,30 @@ def test_emptied_node_blocks_no_restart(hosts, is_drained, is_running):
     hosts.execute("UPDATE accounts SET balance = 7")
     if not is_running:
         node.kill()
-    # The configuration of a removed node's cluster may be outdated.
-    hosts.set_data_nodes(2, drained_index=1 if is_drained else None)
+    hosts.set_data_nodes(2 if is_drained else 1, drained_index=1)
+    restart_base_servers(hosts)
+    assert hosts.fetch_balance() == 7
+    # A file that has the node in use may be later than the disks.
+    hosts.set_data_nodes(2)
+    restart_base_servers(hosts)
+    if is_running:
+        assert hosts.fetch_balance() == 7
+    else:
+        assert_data1_is_awaited(hosts)
+    # The stored configuration is now that outdated one.
     for _ in range(2):
-        restart_base_servers(hosts)
+        restart_base_servers(hosts, has_config_file=False)
         assert hosts.fetch_balance() == 7
 
 
 def test_failed_growth_blocks_no_restart(hosts):
     fail_growth(hosts, 2)
+    # A later growth with the same file may have succeeded.
+    restart_base_servers(hosts)
+    assert_data1_is_awaited(hosts)
+    restart_base_servers(hosts, has_config_file=False)
+    assert hosts.fetch_balance() == 0
+    hosts.set_data_nodes(1)
     restart_base_servers(hosts)
     assert hosts.fetch_balance() == 0
 

@@ -17,6 +17,8 @@ struct LaunchContext {
   Clock::time_point deadline;
   // The lock of the cluster directory.
   const FileDescriptor* lock = nullptr;
+  // Whether the node list is that of --config, and not the stored one.
+  bool has_config_file = false;
 
   // Returns a command that runs the server program on the data directory. It inherits `lock`, so if
   // mppctl is killed, the next command waits for the program.

@@ -12,7 +12,11 @@ std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout) {
   uint64_t map_version = 0;
   // A damaged file counts as a later resize.
   if (file && !(file >> map_version)) map_version = UINT64_MAX;
-  return select_optional_nodes(layout, get_configured_nodes(), map_version);
+  std::set<NodeIndex> nodes = select_optional_nodes(layout, get_configured_nodes(), map_version);
+  // A resize that the disk lacks may have put such a node into use again.
+  std::ifstream required_nodes(kRequiredNodesFileName);
+  for (NodeIndex index = 0; required_nodes >> index;) nodes.erase(index);
+  return nodes;
 }
 
 }  // namespace mpp
