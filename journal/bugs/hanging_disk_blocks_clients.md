@@ -17,4 +17,4 @@ not the blocked ones, and one unused tablespace should not replace a coordinator
 **Test.** The two tests of a hanging tablespace in `tests/standby/test_blocked_sessions.py`.
 
 **Cost.** The client loses its connection, and cannot know the outcome of a commit. Under Yama, each session lets the server's other processes trace it.
-The wait goes on where the kernel refuses the call, and on a standby, which has no dispatcher. So does that of a session which handles signals while it waits for a lock.
+The wait goes on where the kernel refuses the call. So does that of a session which handles signals while it waits for a lock.

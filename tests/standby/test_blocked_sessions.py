@@ -82,6 +82,25 @@ def test_hanging_tablespace_disconnects_no_session_that_makes_progress(disk, sta
     assert [run.exception() for run in runs if run.exception()] == []
 
 
+def test_hanging_disk_of_the_standby_closes_the_connection_that_it_blocks(disk, start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    standby = cluster.add_standby()
+    location = disk.directory / "temporary"
+    location.mkdir()
+    shutil.chown(location, standby.data_directory.stat().st_uid)
+    (standby.data_directory / "base/pgsql_tmp").symlink_to(location)
+    idle, sorter = (cluster.connect(standby) for _ in range(2))
+    sorter.execute("SET work_mem = '64kB'")
+
+    with disk.block_writes():
+        sort = run_in_background(sorter.execute, "SELECT generate_series(1, 100000) ORDER BY 1")
+        wait_until(sort.done, timeout=300)
+        assert isinstance(sort.exception(), psycopg.OperationalError)
+        assert sorter.broken
+    wait_until(lambda: "waited for a disk" in standby.read_log())
+    assert idle.execute("SELECT pg_is_in_recovery()").fetchone() == (True,)
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no process of the server runs")
 def test_paused_coordinator_closes_its_connections(start_cluster):
     cluster = start_cluster(1, SETTINGS)

@@ -17,6 +17,7 @@
 #include "common/log.h"
 #include "common/process_state.h"
 #include "common/serialization.h"
+#include "coordinator/cluster/dispatcher/hang_watchdog.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
@@ -624,6 +625,9 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   WalDiskMonitor disk_monitor_;
   StandbyFileCheck file_check_;
   PartnerLink link_;
+  // A standby has no dispatcher. After a promotion, either watchdog may close a connection.
+  std::unique_ptr<HangWatchdogThread> hang_watchdog_ =
+      RecoveryInProgress() ? std::make_unique<HangWatchdogThread>() : nullptr;
   // By election id. The requests of an election end once a tick has not counted its votes.
   std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
   std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;

@@ -132,4 +132,16 @@ void HangWatchdog::run_tick(std::chrono::milliseconds elapsed) {
   }).detach();
 }
 
+HangWatchdogThread::HangWatchdogThread()
+    : thread_(start_thread("mpp-watchdog", [this] {
+        constexpr std::chrono::milliseconds kInterval{50};
+        for (HangWatchdog watchdog; !is_stopping_; std::this_thread::sleep_for(kInterval))
+          watchdog.run_tick(kInterval);
+      })) {}
+
+HangWatchdogThread::~HangWatchdogThread() {
+  is_stopping_ = true;
+  thread_.join();
+}
+
 }  // namespace mpp

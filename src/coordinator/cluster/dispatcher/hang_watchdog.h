@@ -1,13 +1,16 @@
 #pragma once
 
 // Closes the client connections of sessions that a hanging disk blocks. Such a session cannot act
-// on a signal or a timeout, so the dispatcher shuts down its socket.
+// on a signal or a timeout, so the dispatcher, or a standby's succession worker, shuts down its
+// socket.
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <thread>
 
 namespace mpp {
 
@@ -16,7 +19,7 @@ void initialize_hang_watchdog();
 
 class HangWatchdog {
  public:
-  // For the dispatcher's network thread, after `elapsed` has passed. It accesses no disk. Time is
+  // Call after `elapsed` has passed. It accesses no disk. Time is
   // counted in calls, so that a pause of the whole server ends no session.
   void run_tick(std::chrono::milliseconds elapsed);
 
@@ -35,6 +38,17 @@ class HangWatchdog {
   std::chrono::milliseconds time_since_sample_{};
   // By process id.
   std::map<pid_t, Sample> samples_;
+};
+
+// Runs a HangWatchdog while it exists, for a process whose own threads may wait for the disk.
+class HangWatchdogThread {
+ public:
+  HangWatchdogThread();
+  ~HangWatchdogThread();
+
+ private:
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
 };
 
 }  // namespace mpp
