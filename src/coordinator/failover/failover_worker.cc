@@ -2,122 +2,65 @@
 
 #include "coordinator/failover/failover_worker.h"
 
-#include <absl/strings/str_replace.h>
-#include <unistd.h>
-
 #include <csignal>
-#include <fstream>
-#include <functional>
 #include <map>
-#include <thread>
 
 #include "common/backup_and_standby.h"
 #include "common/default_timeouts.h"
 #include "common/fault_point.h"
 #include "common/log.h"
-#include "common/process_state.h"
-#include "common/serialization.h"
 #include "coordinator/cluster/dispatcher/hang_watchdog.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "coordinator/cluster/shared/start_positions.h"
 #include "coordinator/failover/apply_delay.h"
 #include "coordinator/failover/client_redirection.h"
+#include "coordinator/failover/dispatcher_monitor.h"
 #include "coordinator/failover/partner_link.h"
+#include "coordinator/failover/promotion.h"
 #include "coordinator/failover/read_confirmation.h"
-#include "coordinator/failover/replayed_cluster.h"
+#include "coordinator/failover/replay_check.h"
 #include "coordinator/failover/result_gate.h"
 #include "coordinator/failover/shared_status.h"
 #include "coordinator/failover/standby_file_check.h"
 #include "coordinator/failover/standby_limits.h"
 #include "coordinator/failover/stream_gate.h"
+#include "coordinator/failover/succession_state.h"
+#include "coordinator/failover/vote_requests.h"
 #include "coordinator/failover/voters.h"
 #include "coordinator/failover/wal_disk_monitor.h"
 #include "coordinator/failover/wal_replication.h"
 #include "datanode/worker.h"
-#include "network/candidate_client.h"
 #include "postgres/settings.h"
 #include "transaction/quorum.h"
 
 #include "postgres/error_boundary.h"
 
 extern "C" {
-#include "access/transam.h"
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
-#include "replication/syncrep.h"
 #include "replication/walreceiver.h"
 #include "storage/ipc.h"
-#include "utils/fmgrprotos.h"
 #include "utils/guc.h"
-#include "utils/pidfile.h"
 }
 
 namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{50};
-// The sessions of a smart shutdown have this multiple of mpp.peer_timeout to end.
-constexpr int kShutdownTimeoutFactor = 6;
-// The constant value of synchronous_standby_names. It is longer than any application_name, so only
-// the stream that the worker selects confirms commits.
-constexpr char kStandbyNames[] =
-    "\"the standby coordinator, whose stream the succession worker of pg_mpp selects\"";
 
 int detachment_delay_ms;
 int promotion_delay_ms;
 char* standby_address;
-// The value of synchronous_standby_names in the configuration files.
-std::string configured_standby_names;
 
 int convert_to_ticks(int milliseconds) {
   return static_cast<int>((milliseconds + kTickInterval.count() - 1) / kTickInterval.count());
 }
-
-// A new replica has the file of the coordinator that it was copied from. A coordinator of format
-// version 1 has no file, and cannot detach its standby before that has an election record.
-CoordinatorState read_state(bool is_in_recovery) {
-  CoordinatorState state{.own_name = get_own_replica_name()};
-  const std::optional<CoordinatorState> stored = read_coordinator_state(".");
-  if (stored && stored->own_name == state.own_name &&
-      (!is_in_recovery || stored->role >= CoordinatorRole::kStandby)) {
-    state = *stored;
-  } else if (is_in_recovery) {
-    state.role = CoordinatorRole::kStandby;
-  } else if (stored) {
-    throw_error(
-        sqlstate::kDataCorrupted,
-        R"(file "{}" belongs to server "{}", but this one is "{}"; file "{}" is damaged, or )"
-        R"(file "{}" is missing)",
-        kCoordinatorStateFileName, stored->own_name, state.own_name, kReplicaNameSuffixFileName,
-        STANDBY_SIGNAL_FILE);
-  } else if (!configured_standby_names.empty()) {
-    state.standby_name = absl::StrReplaceAll(configured_standby_names, {{"\"", ""}});
-    state.role = CoordinatorRole::kPrimary;
-  }
-  return state;
-}
-
-CoordinatorState load_state() {
-  CoordinatorState state = read_state(RecoveryInProgress());
-  // A previous worker may have stopped between renaming the file and flushing the directory.
-  write_coordinator_state(".", state);
-  return state;
-}
-
-// A standby that is promoted without an election has no stream, and therefore cannot commit.
-bool must_commits_wait(CoordinatorRole role) {
-  return role != CoordinatorRole::kAlone && role != CoordinatorRole::kPromoting;
-}
-
-bool has_standby_signal() { return access(STANDBY_SIGNAL_FILE, F_OK) == 0; }
 
 // In a libpq connection string, a later parameter overrides an earlier one.
 std::string make_partner_connection_string(CoordinatorRole role) {
@@ -135,63 +78,7 @@ std::string make_partner_connection_string(CoordinatorRole role) {
   return fmt::format("{} {}", PrimaryConnInfo, standby_address);
 }
 
-// The ids that the end of recovery skips, and the records that it writes, would hide lost commits.
-CommitProgress read_replayed_progress() {
-  const Gxid next_gxid = get_shared_state().replayed_next_gxid;
-  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
-  return {next_gxid != kInvalidGxid ? next_gxid : call_postgres([] {
-            return ReadNextFullTransactionId().value;
-          }),
-          replay_end != InvalidXLogRecPtr || RecoveryInProgress() ? replay_end
-                                                                  : GetFlushRecPtr(nullptr)};
-}
-
-CommitProgress read_start_progress() {
-  if (RecoveryInProgress()) return read_replayed_progress();
-  // The dispatcher writes the second of these files before it removes the first.
-  const auto first_start = read_start_positions(StartKind::kFirstWithoutEpoch);
-  return read_start_positions(StartKind::kFirstUnreplicated)
-      .value_or(first_start.value_or(read_replayed_progress()));
-}
-
-std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
-                                                const VoteRequest& request) {
-  MeshOptions options = load_mesh_options();
-  options.peer_timeout = kVoteTimeout;
-  options.data_nodes.clear();
-  for (const Voter& voter : voters) {
-    options.data_nodes.push_back({.host = voter.host, .port = voter.port});
-  }
-  return std::make_unique<CandidateClient>(std::move(options), serialize(request));
-}
-
-template <typename Reply>
-std::vector<std::optional<Reply>> list_replies(CandidateClient& client) {
-  std::vector<std::optional<Reply>> replies;
-  for (const std::optional<std::string>& reply : client.get_replies()) {
-    replies.push_back(reply ? std::optional(deserialize<Reply>(*reply)) : std::nullopt);
-  }
-  return replies;
-}
-
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
-
-bool is_postmaster_paused() {
-  const char state = read_process_state(PostmasterPid);
-  return state == 'T' || state == 't';
-}
-
-bool is_postmaster_stopping() {
-  std::ifstream file("postmaster.pid");
-  std::string line;
-  for (int line_count = 0; line_count < LOCK_FILE_LINE_PM_STATUS; ++line_count)
-    std::getline(file, line);
-  return line == PM_STATUS_STOPPING;
-}
-
-void request_promotion() {
-  call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
-}
 
 // An old disk may not know the partner as its standby, and the nodes refuse its connections.
 bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStatus& own_status) {
@@ -207,97 +94,6 @@ void note_role_change(const CoordinatorState& previous_state, OperatorCommand co
   const bool had_partner = previous_state.role == CoordinatorRole::kStandby ||
                            previous_state.role == CoordinatorRole::kPrimary;
   if (had_partner && command == OperatorCommand::kForceAlone) confirm_history();
-}
-
-// Asks the data nodes whether they know a commit that this standby has not replayed.
-struct ReplayCheck {
-  ReplayedCluster cluster;
-  uint64_t wal_position = 0;
-  std::unique_ptr<CandidateClient> client;
-  // Unless the disk is accepted by nodes that have kept running, every other node gets this time.
-  std::chrono::steady_clock::time_point objection_deadline =
-      std::chrono::steady_clock::now() + get_peer_timeout();
-
-  // Returns whether the replies so far allow an election for `record`, or nullopt if they do so
-  // unless a silent node objects before the deadline.
-  [[nodiscard]] std::optional<bool> evaluate_replies(const ElectionRecord& record) const {
-    const auto replies = list_replies<DiskCheckReply>(*client);
-    // The node may be silent in the next check, which may run in another process.
-    if (cluster.has_final_objection(replies)) record_objection(wal_position);
-    if (!cluster.has_accepting_quorum(replies)) return false;
-    if (cluster.has_running_quorum(replies, record)) return true;
-    if (has_recorded_objection(wal_position) || !cluster.have_required_nodes_answered(replies))
-      return false;
-    const bool have_all_answered =
-        std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); });
-    if (have_all_answered || std::chrono::steady_clock::now() >= objection_deadline) return true;
-    return std::nullopt;
-  }
-};
-
-// Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.
-std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {
-  const CommitProgress progress = read_replayed_progress();
-  std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
-  if (!cluster || read_replayed_progress() != progress) return std::nullopt;
-  auto client = start_requests(cluster->get_nodes(), {.disk_progress = disk_progress});
-  return ReplayCheck{std::move(*cluster), disk_progress.wal_position, std::move(client)};
-}
-
-// Returns whether `is_complete` is true within kVoteTimeout. While it is nullopt, the wait goes on.
-bool wait_for_replies(const std::function<std::optional<bool>()>& is_complete) {
-  for (auto elapsed = kTickInterval;; elapsed += kTickInterval) {
-    std::this_thread::sleep_for(kTickInterval);
-    const std::optional<bool> result = is_complete();
-    if (result && (*result || elapsed >= kVoteTimeout)) return *result;
-  }
-}
-
-// After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
-// nor the worker until the coordinator has sent more WAL. If the coordinator is lost, the recovery
-// must therefore end first. That cannot be undone, so the WAL receiver checks the disk and collects
-// the votes before, and the worker later gets the same ones.
-void end_recovery_without_sessions() {
-  // A standby has no dispatcher, so this is the time since its shared memory was created.
-  const auto uptime = get_node_status(0).get_downtime();
-  if (HotStandbyActive() || promotion_delay_ms == 0 ||
-      uptime < std::chrono::milliseconds(promotion_delay_ms) * kStartupDelayFactor)
-    return;
-  const std::vector<ElectionRecord> records = read_state(true).records;
-  if (records.empty() || records.back().voters.size() < kMinAutomaticVoterCount) return;
-  verify_snapshot_file();
-  const CommitProgress progress = read_replayed_progress();
-  const std::optional<ReplayCheck> check = start_replay_check(progress);
-  const ElectionRecord& record = records.back();
-  if (!check || !wait_for_replies([&] { return check->evaluate_replies(record); })) return;
-  const auto client = start_requests(record.voters, {record.id, Candidate::kStandby, progress});
-  if (wait_for_replies([&] {
-        return count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) ==
-               ElectionResult::kWon;
-      }))
-    request_promotion();
-}
-
-// A voter may have lost its vote for the coordinator with its disk, or have been restored from a
-// backup, or follow a disk that has won an earlier record. An attached standby has flushed every
-// commit and epoch that a node knows. Returns false if it has not replayed one of those epochs.
-bool correct_repeated_votes(std::optional<CommitProgress> disk_progress,
-                            std::span<std::optional<VoteReply>> votes) {
-  const XLogRecPtr wal_end = disk_progress ? disk_progress->wal_position
-                                           : std::max(GetWalRcvFlushRecPtr(nullptr, nullptr),
-                                                      GetXLogReplayRecPtr(nullptr));
-  const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
-  bool has_all_epochs = true;
-  for (std::optional<VoteReply>& vote : votes) {
-    if (!vote || vote->candidate != Candidate::kStandby) continue;
-    if (vote->commit_position > wal_end) {
-      vote->candidate = Candidate::kCoordinator;
-    } else if (cluster && !cluster->has_epoch(vote->epoch_id)) {
-      vote.reset();
-      has_all_epochs = false;
-    }
-  }
-  return has_all_epochs;
 }
 
 class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
@@ -358,7 +154,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
       status.state.records.clear();
     status.wal_position = wal_position;
     if (role == CoordinatorRole::kPrimary)
-      status.lost_majority = list_lost_majority(check_dispatcher_stall());
+      status.lost_majority = list_lost_majority(dispatcher_monitor_.check_stall(kTickInterval));
     status.is_disk_hanging =
         !observation.is_in_recovery && disk_monitor_.check_hang(wal_position, kTickInterval);
     status.history_state = get_history_state();
@@ -417,19 +213,6 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
                       partner->max_cluster_version, get_cluster_version()));
     }
     return is_standby_too_old_;
-  }
-
-  // Counts a tick, and returns whether the dispatcher has had no heartbeat for mpp.peer_timeout.
-  // None counts while the postmaster is paused, because no new client can reach the dispatcher.
-  // Neither can one during a smart shutdown, which an idle session prolongs without a limit.
-  bool check_dispatcher_stall() {
-    const uint64_t heartbeat = get_shared_state().dispatcher_heartbeat;
-    if (std::exchange(dispatcher_heartbeat_, heartbeat) != heartbeat && !is_postmaster_paused())
-      dispatcher_silence_ = {};
-    dispatcher_silence_ += kTickInterval;
-    if (is_postmaster_stopping()) shutdown_duration_ += kTickInterval;
-    return dispatcher_silence_ > get_peer_timeout() ||
-           shutdown_duration_ > kShutdownTimeoutFactor * get_peer_timeout();
   }
 
   // Returns whether most nodes that the partner last reported as lost have answered this server. A
@@ -620,9 +403,10 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     return is_history_confirmed() && monitor_.has_standby_all_commits();
   }
 
-  CoordinatorFailover failover_{*this, load_state()};
+  CoordinatorFailover failover_{*this, load_succession_state()};
   ReplicationMonitor monitor_;
   WalDiskMonitor disk_monitor_;
+  DispatcherMonitor dispatcher_monitor_;
   StandbyFileCheck file_check_;
   PartnerLink link_;
   // A standby has no dispatcher. After a promotion, either watchdog may close a connection.
@@ -650,23 +434,12 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   uint64_t streaming_token_ = 0;
   bool has_compared_wal_ = false;
   bool is_standby_too_old_ = false;
-  uint64_t dispatcher_heartbeat_ = 0;
-  std::chrono::milliseconds dispatcher_silence_{};
-  std::chrono::milliseconds shutdown_duration_{};
   uint64_t partner_election_id_ = 0;
   std::optional<CoordinatorRole> logged_role_;
   std::string_view logged_reason_;
   bool has_requested_promotion_ = false;
   bool may_be_superseded_ = false;
 };
-
-void check_no_standby_is_required() {
-  const std::optional<CoordinatorState> state = read_coordinator_state(".");
-  if (!state || state->role != CoordinatorRole::kPrimary) return;
-  throw_error(sqlstate::kInvalidParameterValue,
-              "primary_conninfo is empty, but standby \"{}\" is attached and could be promoted",
-              state->standby_name);
-}
 
 void run_worker() {
   // The threads must end before the process detaches the shared memory.
@@ -697,18 +470,13 @@ void initialize_coordinator_failover() {
   install_result_gate();
   // mppctl sets this on both servers of the pair, whatever their current roles.
   if (*PrimaryConnInfo == '\0') return call_cpp(check_no_standby_is_required);
-  configured_standby_names = SyncRepStandbyNames;
-  SetConfigOption("synchronous_standby_names", kStandbyNames, PGC_POSTMASTER, PGC_S_OVERRIDE);
-  add_shared_memory(
-      "mpp standby requirement", [] { return size_t{1}; },
-      [](void* /*memory*/) {
-        initialize_standby_requirement(must_commits_wait(read_state(has_standby_signal()).role));
-      });
+  initialize_succession_state();
   if (has_standby_signal()) raise_standby_limits();
   initialize_apply_delay_suspension();
   initialize_read_confirmation();
   initialize_shared_status();
-  initialize_stream_gate(end_recovery_without_sessions);
+  initialize_stream_gate(
+      [] { end_recovery_without_sessions(std::chrono::milliseconds(promotion_delay_ms)); });
   register_worker("pg_mpp succession", "mpp_run_succession_worker", true);
 }
 

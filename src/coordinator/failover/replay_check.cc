@@ -1,0 +1,79 @@
+#include "coordinator/failover/replay_check.h"
+
+#include <algorithm>
+
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "coordinator/cluster/shared/start_positions.h"
+
+#include "postgres/error_boundary.h"
+
+extern "C" {
+#include "access/transam.h"
+#include "access/xlog.h"
+#include "access/xlogrecovery.h"
+#include "replication/walreceiver.h"
+}
+
+namespace mpp {
+
+CommitProgress read_replayed_progress() {
+  const Gxid next_gxid = get_shared_state().replayed_next_gxid;
+  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
+  return {next_gxid != kInvalidGxid ? next_gxid : call_postgres([] {
+            return ReadNextFullTransactionId().value;
+          }),
+          replay_end != InvalidXLogRecPtr || RecoveryInProgress() ? replay_end
+                                                                  : GetFlushRecPtr(nullptr)};
+}
+
+CommitProgress read_start_progress() {
+  if (RecoveryInProgress()) return read_replayed_progress();
+  // The dispatcher writes the second of these files before it removes the first.
+  const auto first_start = read_start_positions(StartKind::kFirstWithoutEpoch);
+  return read_start_positions(StartKind::kFirstUnreplicated)
+      .value_or(first_start.value_or(read_replayed_progress()));
+}
+
+std::optional<bool> ReplayCheck::evaluate_replies(const ElectionRecord& record) const {
+  const auto replies = list_replies<DiskCheckReply>(*client);
+  // The node may be silent in the next check, which may run in another process.
+  if (cluster.has_final_objection(replies)) record_objection(wal_position);
+  if (!cluster.has_accepting_quorum(replies)) return false;
+  if (cluster.has_running_quorum(replies, record)) return true;
+  if (has_recorded_objection(wal_position) || !cluster.have_required_nodes_answered(replies))
+    return false;
+  const bool have_all_answered =
+      std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); });
+  if (have_all_answered || std::chrono::steady_clock::now() >= objection_deadline) return true;
+  return std::nullopt;
+}
+
+std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {
+  const CommitProgress progress = read_replayed_progress();
+  std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+  if (!cluster || read_replayed_progress() != progress) return std::nullopt;
+  auto client = start_requests(cluster->get_nodes(), {.disk_progress = disk_progress});
+  return ReplayCheck{std::move(*cluster), disk_progress.wal_position, std::move(client)};
+}
+
+bool correct_repeated_votes(std::optional<CommitProgress> disk_progress,
+                            std::span<std::optional<VoteReply>> votes) {
+  const XLogRecPtr wal_end = disk_progress ? disk_progress->wal_position
+                                           : std::max(GetWalRcvFlushRecPtr(nullptr, nullptr),
+                                                      GetXLogReplayRecPtr(nullptr));
+  const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+  bool has_all_epochs = true;
+  for (std::optional<VoteReply>& vote : votes) {
+    if (!vote || vote->candidate != Candidate::kStandby) continue;
+    if (vote->commit_position > wal_end) {
+      vote->candidate = Candidate::kCoordinator;
+    } else if (cluster && !cluster->has_epoch(vote->epoch_id)) {
+      vote.reset();
+      has_all_epochs = false;
+    }
+  }
+  return has_all_epochs;
+}
+
+}  // namespace mpp
