@@ -56,7 +56,7 @@ What the run showed besides:
   sample fraction was 1. That was about 8 of the 8.8 minutes of `margin_quarters`. It now adds the transaction's count. The fix was not timed at this size.
 - **`VACUUM` returns before the followers have adopted the merges.** For six more minutes a backlog remained, and on one sampled node the
   adoption and transfer threads took 43% of the processor beside saturating reports, where an eighth is intended. Their top function is the search for row ids,
-  `IntegerStream::find_lower_bound`. The first two runs with views fell into that time. Not fixed.
+  `IntegerStream::find_lower_bound`. The first two runs with views fell into that time. Since 0.3.1, [`VACUUM` waits](bugs/vacuum_returns_before_adoption.md).
   A later reading found no error in `ParallelRunner`: the eighth is a minimum for its helpers, which is none on two cores, and it does not limit the calling
   thread. `mpp-adopt` has the priority of the two executors, and so gets a third; a helper that started on an idle core stays for one shard's poll. A lower
   priority would lengthen the backlog by the same factor, and was not tried.

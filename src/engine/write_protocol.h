@@ -210,7 +210,12 @@ struct CompactStorage {
   TableSchema schema;
   // Only records the sort order, which the periodic merges then apply.
   bool is_deferred = false;
+  // Only makes the node's followers adopt the merges that their leaders have finished.
+  bool is_adoption = false;
 };
+
+// Adds CompactStorage::is_adoption.
+inline constexpr uint32_t kAwaitedAdoptionVersion = 7;
 
 struct GetStorageSizes {
   // Empty for all storages.

@@ -47,29 +47,29 @@ constexpr double kDefaultRowCount = 2550;
 
 // Skips the replicas that are down, unless a shard has no other.
 std::map<NodeIndex, CompactStorage> make_compaction_requests(const TableDescriptor& table,
-                                                             bool is_deferred) {
+                                                             const CompactStorage& request) {
   std::map<NodeIndex, CompactStorage> requests;
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   for (const Shard& shard : get_table_shards(*map, table)) {
     for (const auto& [node_index, replica_id] : shard.replicas) {
-      if (is_node_up(node_index)) requests[node_index] = {table.schema, is_deferred};
+      if (is_node_up(node_index)) requests[node_index] = request;
     }
     if (std::ranges::none_of(shard.replicas, [&](ReplicaLocation replica) {
           return requests.contains(replica.node_index);
         }))
-      requests[shard.get_leader_node()] = {table.schema, is_deferred};
+      requests[shard.get_leader_node()] = request;
   }
   return requests;
 }
 
 // A compaction is idempotent, so it is repeated like a read after the loss of a node.
-void compact_storage(const TableDescriptor& table, bool is_deferred = false) {
+void request_compaction(const TableDescriptor& table, const CompactStorage& request) {
   for (ReadRetry retry;;) {
     retry.start_attempt();
     try {
       // A node whose disk hangs stays connected after its removal.
       request_from_nodes<EmptyReply>(
-          make_compaction_requests(table, is_deferred),
+          make_compaction_requests(table, request),
           [](NodeIndex node_index) { return has_listed_replica(*get_shard_map(), node_index); });
       return;
     } catch (const Error& error) {
@@ -77,6 +77,16 @@ void compact_storage(const TableDescriptor& table, bool is_deferred = false) {
         throw;
     }
   }
+}
+
+// A follower can adopt its leader's merges only after that node has finished them.
+void compact_storage(const TableDescriptor& table) {
+  request_compaction(table, {.schema = table.schema});
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  const auto has_followers = [](const Shard& shard) { return shard.replicas.size() > 1; };
+  if (get_cluster_version() >= kAwaitedAdoptionVersion &&
+      std::ranges::any_of(get_table_shards(*map, table), has_followers))
+    request_compaction(table, {.schema = table.schema, .is_adoption = true});
 }
 
 void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated,
@@ -317,7 +327,9 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
   });
 }
 
-void send_sort_order(const TableDescriptor& table) { compact_storage(table, /*is_deferred=*/true); }
+void send_sort_order(const TableDescriptor& table) {
+  request_compaction(table, {.schema = table.schema, .is_deferred = true});
+}
 
 void note_transient_table(Relation transient) {
   // The storage id of a temporary table is in the catalog.

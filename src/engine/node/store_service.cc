@@ -280,6 +280,11 @@ void StoreService::handle(const Requester& requester, const CompactStorage& requ
     compactor_.adopt_design(request.schema);
     return replies_.send_reply_after_flush(requester, EmptyReply{});
   }
+  if (request.is_adoption) {
+    return merge_follower_.adopt_storage(request.schema.storage_id, [this, requester] {
+      replies_.send_reply_after_flush(requester, EmptyReply{});
+    });
+  }
   compactor_.vacuum_storage(request.schema, [this, requester](std::optional<ErrorInfo> error) {
     merge_follower_.reset_cursors();
     // The flush also removes the replaced files.

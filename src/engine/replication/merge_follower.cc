@@ -72,43 +72,74 @@ void MergeFollower::start_poll() {
     return;
   thread_.submit([this] {
     if (are_cursors_outdated_.exchange(false)) cursors_.clear();
-    const std::shared_ptr<const ShardMap> map = environment_.announced_map;
-    NodeStore::Lock lock = environment_.store.acquire_lock();
-    std::erase_if(cursors_, [this](const auto& entry) MPP_REQUIRES(environment_.store) {
-      return !environment_.store.has_replica(entry.first);
-    });
-    const std::vector<ReplicaRecord> records = environment_.store.list_replicas();
-    lock.unlock();
-    std::vector<std::tuple<ShardReplica, ReplicaLocation, SegmentListCursor*>> polls;
-    for (const auto& [replica, is_complete] : records) {
-      const Shard* shard = map->find_shard(replica.shard_id);
-      if (!is_complete || shard == nullptr || shard->replicas.empty() ||
-          std::ranges::count(shard->get_followers(),
-                             ReplicaLocation{environment_.node_index, replica.replica_id}) == 0) {
-        continue;
-      }
-      polls.emplace_back(replica, shard->replicas.front(), &cursors_[replica]);
+    {
+      const NodeStore::Lock lock = environment_.store.acquire_lock();
+      std::erase_if(cursors_, [this](const auto& entry) MPP_REQUIRES(environment_.store) {
+        return !environment_.store.has_replica(entry.first);
+      });
     }
-    environment_.transfer_runner.run_loop(polls.size(), [&](size_t index) {
-      const auto& [replica, leader, cursor] = polls[index];
-      try {
-        poll_leader(replica, leader, *cursor);
-      } catch (...) {
-        const ErrorInfo error = describe_current_exception();
-        if (error.sqlstate == sqlstate::kConnectionFailure || is_replica_refusal(error)) return;
-        write_log(fmt::format("adopting the merges of shard {} failed: {}", replica.shard_id,
-                              error.message));
-      }
+    const std::vector<FollowedReplica> replicas = list_followed_replicas();
+    for (const FollowedReplica& followed : replicas) cursors_.try_emplace(followed.replica);
+    run_polls(replicas, [this](const FollowedReplica& followed) {
+      poll_leader(followed, cursors_.at(followed.replica));
     });
     next_poll_time_ = Clock::now() + kPollInterval;
   });
 }
 
-void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader,
-                                SegmentListCursor& cursor) {
+void MergeFollower::adopt_storage(StorageId storage_id, std::function<void()> done) {
+  thread_.submit([this, storage_id, done = std::move(done)] {
+    run_polls(list_followed_replicas(), [&](const FollowedReplica& followed) {
+      // Neither concurrent merges nor a failed batch may keep this going for ever.
+      for (size_t missing_count = SIZE_MAX; !environment_.are_large_merges_suspended();) {
+        SegmentListCursor cursor;
+        const size_t previous_count =
+            std::exchange(missing_count, poll_leader(followed, cursor, storage_id));
+        if (missing_count == 0 || missing_count >= previous_count) break;
+      }
+    });
+    done();
+  });
+}
+
+std::vector<MergeFollower::FollowedReplica> MergeFollower::list_followed_replicas() {
+  const std::shared_ptr<const ShardMap> map = environment_.announced_map;
+  const NodeStore::Lock lock = environment_.store.acquire_lock();
+  std::vector<FollowedReplica> replicas;
+  for (const auto& [replica, is_complete] : environment_.store.list_replicas()) {
+    const Shard* shard = map->find_shard(replica.shard_id);
+    if (!is_complete || shard == nullptr || shard->replicas.empty() ||
+        std::ranges::count(shard->get_followers(),
+                           ReplicaLocation{environment_.node_index, replica.replica_id}) == 0) {
+      continue;
+    }
+    replicas.push_back({replica, shard->replicas.front()});
+  }
+  return replicas;
+}
+
+void MergeFollower::run_polls(std::span<const FollowedReplica> replicas,
+                              absl::FunctionRef<void(const FollowedReplica&)> poll) {
+  environment_.transfer_runner.run_loop(replicas.size(), [&](size_t index) {
+    try {
+      poll(replicas[index]);
+    } catch (...) {
+      const ErrorInfo error = describe_current_exception();
+      if (error.sqlstate == sqlstate::kConnectionFailure || is_replica_refusal(error)) return;
+      write_log(fmt::format("adopting the merges of shard {} failed: {}",
+                            replicas[index].replica.shard_id, error.message));
+    }
+  });
+}
+
+size_t MergeFollower::poll_leader(const FollowedReplica& followed, SegmentListCursor& cursor,
+                                  std::optional<StorageId> only_storage_id) {
+  const auto& [replica, leader] = followed;
   PeerClient& peers = environment_.peers;
   auto reply = peers.await_reply<ListLargeSegmentsReply>(peers.send_request(
       leader.node_index, ListLargeSegments{{replica.shard_id, leader.replica_id}, cursor}));
+  if (only_storage_id)
+    std::erase_if(reply.segments, [&](const auto& each) { return each.first != *only_storage_id; });
   if (!reply.segments.empty()) {
     NodeStore::Lock lock = environment_.store.acquire_lock();
     const auto local_segments = environment_.store.list_segments(replica);
@@ -124,13 +155,14 @@ void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader,
   std::map<StorageId, std::vector<SegmentReference>> tables;
   for (auto& [storage_id, reference] : reply.segments)
     tables[storage_id].push_back(std::move(reference));
-  bool is_complete = true;
+  size_t missing_count = reply.segments.size();
   for (auto& [storage_id, references] : tables) {
-    is_complete &= references.size() <= kMaxBatchSegmentCount;
     references.resize(std::min(references.size(), kMaxBatchSegmentCount));
-    is_complete &= adopt_segments({replica, storage_id}, leader.node_index, references);
+    if (adopt_segments({replica, storage_id}, leader.node_index, references))
+      missing_count -= references.size();
   }
-  if (is_complete) cursor = reply.cursor;
+  if (missing_count == 0) cursor = reply.cursor;
+  return missing_count;
 }
 
 bool MergeFollower::adopt_segments(TableId table_id, NodeIndex leader_node,

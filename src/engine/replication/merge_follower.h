@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 
 #include "common/worker_pool.h"
 #include "engine/replication/replication_environment.h"
@@ -22,13 +24,28 @@ class MergeFollower {
   // Makes the next poll compare all of the leaders' segments. Call after a VACUUM, which may have
   // merged adopted segments again.
   void reset_cursors() { are_cursors_outdated_ = true; }
+  // Adopts the leaders' current segments of the storage, and then calls `done`. What cannot be
+  // adopted now is left to the polls. Does not block.
+  void adopt_storage(StorageId storage_id, std::function<void()> done);
   // Precondition: the PeerClient has stopped.
   void stop() { thread_.stop(); }
 
  private:
   using Clock = std::chrono::steady_clock;
 
-  void poll_leader(ShardReplica replica, ReplicaLocation leader, SegmentListCursor& cursor);
+  struct FollowedReplica {
+    ShardReplica replica;
+    ReplicaLocation leader;
+  };
+
+  std::vector<FollowedReplica> list_followed_replicas();
+  // Calls `poll` for each of `replicas`, and logs its unexpected errors.
+  void run_polls(std::span<const FollowedReplica> replicas,
+                 absl::FunctionRef<void(const FollowedReplica&)> poll);
+  // Adopts a batch of each storage, or only of `only_storage_id`. Returns the number of listed
+  // segments that are still missing.
+  size_t poll_leader(const FollowedReplica& followed, SegmentListCursor& cursor,
+                     std::optional<StorageId> only_storage_id = std::nullopt);
   // Returns false if the segments must be tried again.
   bool adopt_segments(TableId table_id, NodeIndex leader_node,
                       std::span<const SegmentReference> references);

@@ -1,0 +1,28 @@
+"""VACUUM leaves no adoption of its merges to the background."""
+
+import pytest
+
+from harness.shards import list_segment_files, wait_for_balance
+
+# Fewer segments than a background merge needs, each too large for a replica's own small merges.
+BATCH_COUNT, BATCH_ROW_COUNT = 3, 100_000
+
+
+def list_content_keys(node):
+    return sorted(path.name.partition(".")[0] for path in list_segment_files(node))
+
+
+@pytest.mark.parametrize("placement", ["mpp.distributed_by = 'id'", "mpp.replicated"])
+def test_mirrors_have_the_merged_files_when_vacuum_returns(start_cluster, placement):
+    cluster = start_cluster(2, has_mirrors=True)
+    first_node, second_node = cluster.data_nodes
+    wait_for_balance(cluster)
+    cluster.execute(f"CREATE TABLE facts (id integer, note text) WITH ({placement})")
+    for _ in range(BATCH_COUNT):
+        cluster.execute(f"""INSERT INTO facts SELECT id, md5(id::text)
+                            FROM generate_series(1, {BATCH_ROW_COUNT}) id""")
+    loaded_keys = list_content_keys(first_node)
+    cluster.execute("VACUUM facts")
+    assert list_content_keys(first_node) == list_content_keys(second_node) != loaded_keys
+    first_node.kill()
+    assert cluster.fetch_value("SELECT count(*) FROM facts") == BATCH_COUNT * BATCH_ROW_COUNT
