@@ -148,6 +148,31 @@ def test_series_of_bulk_changes_does_not_overtake_the_queue(cluster):
     assert cluster.fetch_value("SELECT max(count) FROM corrected") == 3
 
 
+def test_bulk_change_requests_its_memory_after_its_turn(cluster):
+    cluster.execute("""CREATE TABLE revised AS TABLE large;
+        CREATE TABLE corrections AS SELECT id, 0 AS count FROM medium; ANALYZE revised, corrections""")
+    sessions = [start_query(cluster, ENDLESS_JOIN, "running") for _ in range(4)]
+    sessions.append(start_query(cluster, ENDLESS_JOIN, "queued"))
+    writer, node = cluster.connect(), cluster.data_nodes[0]
+    writer.execute("UPDATE corrections SET count = count + 1 WHERE id % 2 = 0")
+    # The open cursor keeps the session in the queue after the turn.
+    writer.execute("BEGIN; DECLARE rows NO SCROLL CURSOR FOR TABLE counters; FETCH 1 FROM rows")
+    revision = "UPDATE revised SET id = large.id FROM large WHERE large.md5 = revised.md5"
+    node.arm_fault("write_before_apply", "pause")
+    try:
+        update = run_in_background(writer.execute, revision)
+        wait_for_state(cluster, writer, "queued")
+        for connection, future in sessions:
+            connection.cancel_safe()
+            assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+        node.wait_for_fault("write_before_apply")
+        query = "SELECT estimated_memory_bytes FROM mpp.queries WHERE pid = {}"
+        assert cluster.fetch_value(query.format(writer.info.backend_pid)) > 0
+    finally:
+        node.disarm_all_faults()
+    assert update.result().rowcount == LARGE_ROW_COUNT
+
+
 def test_role_limit_and_hidden_query_text(cluster):
     cluster.execute("ALTER ROLE analyst SET mpp.role_max_running_queries = 1")
     analyst = {"user": "analyst", "password": "password"}
