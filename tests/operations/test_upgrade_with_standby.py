@@ -76,7 +76,7 @@ def test_previous_standby_is_not_promoted_under_the_new_version(hosts, previous_
     assert hosts.fetch_balance() == 7
 
 
-def test_repeated_attachment_updates_the_remaining_databases(hosts):
+def check_attachment_after_failure(hosts, command):
     hosts.execute("CREATE DATABASE warehouse")
     restart_server(hosts, hosts.standby, BIN_DIRECTORY)
     hosts.wait_for_attachment()
@@ -87,10 +87,17 @@ def test_repeated_attachment_updates_the_remaining_databases(hosts):
     with psycopg.connect(address, dbname="warehouse", password=hosts.password) as connection:
         # Its lock blocks the replacement of this view.
         connection.execute("TABLE mpp.tables")
-        assert (
-            hosts.run("attach-standby", hosts.standby, "--timeout=5", check=False).returncode != 0
-        )
+        node = hosts.coordinator if command == "start" else hosts.standby
+        assert hosts.run(command, node, "--timeout=5", check=False).returncode != 0
         connection.commit()
         hosts.run("attach-standby", hosts.standby)
         query = "SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'"
         assert connection.execute(query).fetchall() == hosts.execute(query) != [("0.3.0",)]
+
+
+def test_repeated_attachment_updates_the_remaining_databases(hosts):
+    check_attachment_after_failure(hosts, "attach-standby")
+
+
+def test_attachment_updates_the_databases_that_a_failed_start_has_left(hosts):
+    check_attachment_after_failure(hosts, "start")

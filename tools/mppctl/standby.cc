@@ -478,8 +478,8 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
           status && status->state.role == CoordinatorRole::kAlone &&
           status->max_cluster_version >= mpp::kSupportedVersions.max;
       if (needs_current_extension &&
-          connection->fetch_value("SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'") ==
-              "0.3.0")
+          connection->fetch_value(fmt::format("SELECT pg_read_file('{}')", kExtensionMarkerName)) !=
+              MPP_VERSION)
         update_promoted_coordinator(config, source, context.deadline);
       const char* query = needs_current_extension
                               ? "SELECT extversion = '" MPP_VERSION

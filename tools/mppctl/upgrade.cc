@@ -357,13 +357,12 @@ void install_extension(const Server& server, const ClusterConfig& config,
 
 void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& node,
                                  Clock::time_point deadline) {
-  // The caller takes the extension of "postgres" for that of all databases.
+  // Any database may be left over from a failed command, whichever version "postgres" has.
   visit_databases(config, node, true, [&](Connection& connection) {
-    if (connection.fetch_value("SELECT pg_catalog.current_database()") != "postgres")
+    if (connection.fetch_value(
+            "SELECT extversion FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'") == "0.3.0")
       update_extension(connection, deadline, "SELECT");
   });
-  Connection connection = connect_to_node(config, node);
-  update_extension(connection, deadline, "SELECT");
 }
 
 void make_referenced_tables_logged(const ClusterConfig& config, const Server& server,
