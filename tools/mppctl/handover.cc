@@ -15,6 +15,10 @@ constexpr char kMirrorQuery[] = R"(
         SELECT count(*) AS replica_count FROM mpp.shards
         WHERE shard >= 0 AND state <> 'obsolete' GROUP BY shard))";
 
+constexpr char kEmptyNodesQuery[] = R"(
+    SELECT string_agg(node_index::text, ', ') FROM mpp.nodes WHERE node_index IN ({})
+    AND name NOT IN (SELECT node FROM mpp.shards WHERE state <> 'obsolete') HAVING count(*) > 0)";
+
 constexpr char kAnnouncementQuery[] = R"(
     SELECT bool_and(mpp.announce_node_stop(node_index)) FROM mpp.nodes
     WHERE state = 'up' AND node_index IN ({}))";
@@ -55,7 +59,12 @@ class Handover {
       : config_(config), index_list_(std::move(index_list)), options_(options) {}
 
   void run() {
-    if (config_.mirror_count == 0 && execute_statement(kMirrorQuery) != Rows{{"t"}}) return;
+    if (config_.mirror_count == 0 && execute_statement(kMirrorQuery) != Rows{{"t"}}) {
+      // No shard can be handed over, but an earlier read may still use a drained node.
+      const auto rows = execute_statement(fmt::format(kEmptyNodesQuery, index_list_));
+      if (!rows || rows->empty()) return;
+      index_list_ = rows->front()[0];
+    }
     // The announcement would already cost the other shards a replica.
     for (const auto& row : list_guarded_shards()) {
       if (row[2] == "f") handle_last_replica(row[0]);
@@ -152,7 +161,7 @@ class Handover {
   }
 
   const ClusterConfig& config_;
-  const std::string index_list_;
+  std::string index_list_;
   HandoverOptions options_;
   CoordinatorClient coordinator_{config_};
 };

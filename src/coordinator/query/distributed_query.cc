@@ -250,10 +250,14 @@ class RetryingQuery final : public DistributedQuery {
       last_error_ = {std::string(sqlstate::kConnectionFailure),
                      "a data node of the query was stopped, and its repetition has other rows"};
       attempt_.reset();
-      held_rows_.reset();
+      discard_held_rows();
     }
     const auto hold = std::bind_front(&RetryingQuery::hold_new_rows, this);
     while (true) {
+      if (held_batch_) {
+        batch = *std::exchange(held_batch_, std::nullopt);
+        break;
+      }
       if (held_rows_ && (is_deterministic_ || !returned_rows_.has_unmatched_rows())) {
         if (held_rows_->read_batch(batch)) break;
         held_rows_.reset();
@@ -262,7 +266,7 @@ class RetryingQuery final : public DistributedQuery {
         returned_rows_.match_deferred_rows(hold);
         if (returned_rows_.has_unmatched_rows()) throw Error(last_error_);
         grant_.reset();
-        if (held_rows_) continue;
+        if (held_batch_ || held_rows_) continue;
         return false;
       }
       if (!returned_rows_.has_unmatched_rows()) break;
@@ -270,10 +274,7 @@ class RetryingQuery final : public DistributedQuery {
     }
     returned_rows_.add_rows(batch);
     // An idle cursor that can continue on other nodes need not delay a planned stop.
-    if (is_deterministic_
-            ? returned_rows_.is_complete()
-            : !returned_rows_.exceeds_memory_limit() && has_fixed_rows(plan_->root, is_volatile))
-      attempt_->release_nodes();
+    if (can_continue_on_other_nodes()) attempt_->release_nodes();
     return true;
   }
 
@@ -292,6 +293,15 @@ class RetryingQuery final : public DistributedQuery {
   }
 
  private:
+  [[nodiscard]] bool can_continue_on_other_nodes() const {
+    // A plan for one node is refused once the cluster has grown.
+    if (plan_->node_count == 1) return false;
+    if (is_deterministic_) return returned_rows_.is_complete();
+    // The file of held rows could exceed the limit.
+    return temp_file_limit < 0 && !returned_rows_.exceeds_memory_limit() &&
+           has_fixed_rows(plan_->root, is_volatile);
+  }
+
   [[nodiscard]] std::shared_ptr<const QueryPlan> assign_nodes() const {
     auto assigned_plan = std::make_shared<QueryPlan>(*plan_);
     // After the first row, a cache miss could not be answered with another plan. Nor could an
@@ -309,12 +319,21 @@ class RetryingQuery final : public DistributedQuery {
     if (returned_rows_.has_early_new_row() && has_arbitrary_rows_ && has_sort(plan_->root))
       throw Error(last_error_);
     if (new_rows.row_count == 0) return;
+    if (is_deterministic_ && !held_batch_ && !held_rows_) {
+      held_batch_ = new_rows;
+      return;
+    }
     if (!held_rows_) held_rows_ = SpillFile::create(make_session_spill_directory());
     held_rows_->write_batch(new_rows);
   }
 
-  void start_attempt() {
+  void discard_held_rows() {
+    held_batch_.reset();
     held_rows_.reset();
+  }
+
+  void start_attempt() {
+    discard_held_rows();
     returned_rows_.start_matching();
     retry_.start_attempt();
     if (!settings_) settings_ = capture_session_settings();
@@ -359,6 +378,8 @@ class RetryingQuery final : public DistributedQuery {
   ReturnedRows returned_rows_;
   // The new rows of an attempt that has not yet produced all returned rows again.
   std::unique_ptr<SpillFile> held_rows_;
+  // The first of them, if they can be returned at once. That needs no file under temp_file_limit.
+  std::optional<Batch> held_batch_;
   ErrorInfo last_error_;
   std::optional<RunningQuery> attempt_;
 };
