@@ -150,7 +150,8 @@ def test_series_of_bulk_changes_does_not_overtake_the_queue(cluster):
 
 def test_bulk_change_requests_its_memory_after_its_turn(cluster):
     cluster.execute("""CREATE TABLE revised AS TABLE large;
-        CREATE TABLE corrections AS SELECT id, 0 AS count FROM medium; ANALYZE revised, corrections""")
+        CREATE TABLE corrections AS SELECT id, 0 AS count FROM medium;
+        ANALYZE revised, corrections""")
     sessions = [start_query(cluster, ENDLESS_JOIN, "running") for _ in range(4)]
     sessions.append(start_query(cluster, ENDLESS_JOIN, "queued"))
     writer, node = cluster.connect(), cluster.data_nodes[0]
