@@ -253,16 +253,21 @@ class RetryingQuery final : public DistributedQuery {
       discard_held_rows();
     }
     const auto hold = std::bind_front(&RetryingQuery::hold_new_rows, this);
+    const auto refuse = [this](const Batch& unexpected_rows) {
+      if (unexpected_rows.row_count > 0) throw Error(last_error_);
+    };
     while (true) {
       if (held_batch_) {
         batch = *std::exchange(held_batch_, std::nullopt);
         break;
       }
-      if (held_rows_ && (is_deterministic_ || !returned_rows_.has_unmatched_rows())) {
+      if (!returned_rows_.has_unmatched_rows()) expected_rows_.reset();
+      if (held_rows_ && (can_return_new_rows() || !returned_rows_.has_unmatched_rows())) {
         if (held_rows_->read_batch(batch)) break;
         held_rows_.reset();
       }
       if (!fetch_from_any_attempt(batch)) {
+        if (expected_rows_) expected_rows_->match_deferred_rows(refuse);
         returned_rows_.match_deferred_rows(hold);
         if (returned_rows_.has_unmatched_rows()) throw Error(last_error_);
         grant_.reset();
@@ -270,7 +275,12 @@ class RetryingQuery final : public DistributedQuery {
         return false;
       }
       if (!returned_rows_.has_unmatched_rows()) break;
-      returned_rows_.match_rows(batch, hold);
+      if (expected_rows_) expected_rows_->match_rows(batch, refuse);
+      try {
+        returned_rows_.match_rows(batch, hold);
+      } catch (const Error& error) {
+        if (!try_record_expected_rows(error)) throw;
+      }
     }
     returned_rows_.add_rows(batch);
     // An idle cursor that can continue on other nodes need not delay a planned stop.
@@ -314,12 +324,44 @@ class RetryingQuery final : public DistributedQuery {
     return assigned_plan;
   }
 
+  // Returns whether the new rows so far are known not to be other forms of returned ones.
+  [[nodiscard]] bool can_return_new_rows() const {
+    return is_deterministic_ || (expected_rows_ && !expected_rows_->has_deferred_rows());
+  }
+
+  // If `error` says that the held rows exceed the disk, runs the query to its end, and keeps only
+  // the hashes of its rows. That result must have all returned rows. The next attempt can then
+  // return each new row that it has too. Returns false if that does not apply.
+  bool try_record_expected_rows(const Error& error) {
+    if (dynamic_cast<const PostgresError*>(&error) != nullptr ||
+        !error.get_info().sqlstate.starts_with("53") || is_deterministic_ || expected_rows_ ||
+        !sources_.can_replay() || !has_fixed_rows(plan_->root, is_volatile))
+      return false;
+    const auto ignore = [](const Batch&) {};
+    attempt_.reset();
+    std::optional<ReturnedRows> result;
+    std::optional<uint64_t> recorded_attempt_count;
+    for (Batch batch; fetch_from_any_attempt(batch);) {
+      if (std::exchange(recorded_attempt_count, attempt_count_) != attempt_count_)
+        result.emplace(get_session_memory_limit_bytes(), get_spill_options());
+      result->add_rows(batch);
+      if (!result->is_complete()) return false;
+      returned_rows_.match_rows(batch, ignore);
+    }
+    returned_rows_.match_deferred_rows(ignore);
+    if (returned_rows_.has_unmatched_rows()) throw Error(last_error_);
+    expected_rows_.emplace(std::move(*result));
+    attempt_.reset();
+    start_matching();
+    return true;
+  }
+
   void hold_new_rows(const Batch& new_rows) {
     // In a sorted result, a new row before a returned one is a tie only if the rows are the same.
     if (returned_rows_.has_early_new_row() && has_arbitrary_rows_ && has_sort(plan_->root))
       throw Error(last_error_);
     if (new_rows.row_count == 0) return;
-    if (is_deterministic_ && !held_batch_ && !held_rows_) {
+    if (can_return_new_rows() && !held_batch_ && !held_rows_) {
       held_batch_ = new_rows;
       return;
     }
@@ -332,9 +374,15 @@ class RetryingQuery final : public DistributedQuery {
     held_rows_.reset();
   }
 
-  void start_attempt() {
+  void start_matching() {
     discard_held_rows();
     returned_rows_.start_matching();
+    if (expected_rows_) expected_rows_->start_matching();
+  }
+
+  void start_attempt() {
+    ++attempt_count_;
+    start_matching();
     retry_.start_attempt();
     if (!settings_) settings_ = capture_session_settings();
     attempt_.emplace(assign_nodes(), transaction_, sources_.create_readers(), *settings_,
@@ -380,6 +428,9 @@ class RetryingQuery final : public DistributedQuery {
   std::unique_ptr<SpillFile> held_rows_;
   // The first of them, if they can be returned at once. That needs no file under temp_file_limit.
   std::optional<Batch> held_batch_;
+  // See try_record_expected_rows(). Reset once an attempt has produced all returned rows.
+  std::optional<ReturnedRows> expected_rows_;
+  uint64_t attempt_count_ = 0;
   ErrorInfo last_error_;
   std::optional<RunningQuery> attempt_;
 };
