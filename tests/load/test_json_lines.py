@@ -152,6 +152,19 @@ def test_number_is_no_duration(loader, type_name):
     assert loader.execute("SELECT count(delay) FROM t").fetchone() == (3,)
 
 
+@pytest.mark.parametrize("type_name", ["interval", "time", "timetz", "date", "timestamptz"])
+def test_array_or_object_is_no_time(loader, type_name):
+    loader.execute(f"CREATE TABLE t (delay {type_name}, delays {type_name}[])")
+    for field in [
+        '"delay": [1500]',
+        '"delay": [20240131]',
+        '"delay": {"": 1500}',
+        '"delays": [{}]',
+    ]:
+        with pytest.raises(psycopg.errors.DataError, match="is no date, time or interval"):
+            load_lines(loader, '{"delays": []}\n' * 3 + f"{{{field}}}\n")
+
+
 def test_numbers_beyond_float8(loader):
     loader.execute("CREATE TABLE t (amount numeric, details jsonb)")
     load_lines(loader, f'{{"amount": 1e5000, "details": [-{"9" * 400}], "unused": 1e309}}\n' * 3)

@@ -190,6 +190,12 @@ class FieldCollector {
       const TargetColumn& column = columns_[*column_];
       const bool is_array = bracket == '[' && column.is_array && is_outermost() &&
                             (array_depth_ == 0 || column.type != TargetType::kJson);
+      // PostgreSQL's input functions of these types ignore brackets.
+      if (!is_array && (column.type == TargetType::kInterval || column.type == TargetType::kTime ||
+                        column.type == TargetType::kDate)) {
+        return set_error(fmt::format("a JSON {} is no date, time or interval",
+                                     bracket == '[' ? "array" : "object"));
+      }
       if (is_array) ++array_depth_;
       texts_ += is_array ? '{' : bracket;
     }
