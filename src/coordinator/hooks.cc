@@ -6,7 +6,8 @@
 
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index/index_checks.h"
-#include "coordinator/access/index/name_guard.h"
+#include "coordinator/access/index/key_verification.h"
+#include "coordinator/access/index/owner_evaluation.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
@@ -107,7 +108,7 @@ void call_if_set(auto hook, auto... arguments) {
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
-  guard_analyzed_query(query, state->p_sourcetext);
+  note_omitted_overloads(query);
   redirect_utility_size_functions(query->utilityStmt);
   track_row_types(query);
 }
@@ -118,11 +119,10 @@ bool needs_function_hook(Oid function_oid) {
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
-         is_page_function(function_oid) || is_guarded_function(function_oid);
+         is_page_function(function_oid) || is_evaluated_as_owner(function_oid);
 }
 
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {
-  if (event == FHET_START) guard_function_source(function->fn_oid);
   call_if_set(previous_hooks.observe_function, event, function, hook_state);
   track_page_function(event, *function);
   track_function_call(event);
@@ -265,6 +265,8 @@ bool are_votes_collected = false;
 // All that can fail a commit, other than a cancel.
 void collect_commit_votes() {
   if (std::exchange(are_votes_collected, true)) return;
+  // A replication worker completes no statement.
+  call_cpp([] { verify_new_keys(FirstCommandId); });
   finish_ddl_transaction();
   track_commit_phase(true);
   await_confirmation_before_commit();
@@ -288,6 +290,7 @@ void complete_statement_writes(const QueryDesc* query, bool has_all_changes) {
   call_cpp([&] {
     get_write_buffers().complete_statement(query->estate->es_output_cid, is_nested);
     if (has_all_changes) check_updated_keys(query->estate->es_output_cid);
+    verify_new_keys(query->estate->es_output_cid);
   });
 }
 

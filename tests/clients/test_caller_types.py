@@ -1,16 +1,17 @@
 """A type that a role has bound into a PL/pgSQL function gives it no access of another role."""
 
-import contextlib
-
 import pytest
 from psycopg import errors
 
 from harness.oracle import capture_outcome
 
 PASSWORD = "password"
-RECORDING_DOMAIN = """
+# The worker of an index check discards notices, so only a failure shows a call in that process.
+REJECT_HIDDEN_VALUE = "IF value LIKE '%hidden%' THEN RAISE 'received %', value; END IF"
+RECORDING_DOMAIN = f"""
     CREATE FUNCTION pg_temp.report_call(value pg_catalog.text) RETURNS bool LANGUAGE plpgsql
-        AS $$ BEGIN RAISE INFO '% %', current_user, value; RETURN true; END $$;
+        AS $$ BEGIN RAISE INFO '% %', current_user, value; {REJECT_HIDDEN_VALUE};
+            RETURN true; END $$;
     CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (pg_temp.report_call(VALUE))"""
 
 
@@ -79,8 +80,7 @@ def test_index_check_passes_no_hidden_value_to_the_caller(cluster, options):
         CREATE UNIQUE INDEX ON users (normalize_text(email));
         INSERT INTO users VALUES ('hidden')""")
     session, calls = open_analyst_session(cluster)
-    with contextlib.suppress(errors.InsufficientPrivilege):
-        session.execute("INSERT INTO public.users VALUES ('new')")
+    session.execute("INSERT INTO public.users VALUES ('new')")
     assert [call for call in calls if "hidden" in call] == []
 
 
@@ -104,7 +104,8 @@ def test_index_check_reveals_no_value_in_the_error_of_a_cached_type(cluster):
                 SET search_path = analyst, pg_catalog, public, pg_temp;
                 SELECT {function}('(x)'); {change}""")
             error = capture_outcome(session, f"INSERT INTO {table} VALUES ('(x)')").error
-            assert "hidden" not in str(error), (definition, table, change)
+            # The type fails for every value but '(x)'.
+            assert error is None, (definition, table, change)
             session.execute("ROLLBACK")
 
 
@@ -136,9 +137,9 @@ def test_copy_by_a_reader_runs_no_code_of_the_owner(cluster):
     assert calls == []
 
 
-SHADOWING_FUNCTION = """
+SHADOWING_FUNCTION = f"""
     CREATE FUNCTION pg_temp.lower(value pg_catalog.text) RETURNS pg_catalog.text LANGUAGE plpgsql
-        AS $$ BEGIN RAISE INFO '%', value; RETURN value; END $$"""
+        AS $$ BEGIN RAISE INFO '%', value; {REJECT_HIDDEN_VALUE}; RETURN value; END $$"""
 
 
 @pytest.mark.parametrize("owner", ["analyst", "partner"])
@@ -165,10 +166,9 @@ def test_index_check_passes_no_hidden_value_to_another_role(cluster, owner):
         assert notices
         if is_renamed:
             author.execute(f"ALTER DOMAIN {owner}.text RENAME TO renamed_text")
-        sqlstate = capture_outcome(session, "INSERT INTO users VALUES ('hidden')").sqlstate
-        assert sqlstate in {"23505", "42501"}
         notices.clear()
-        capture_outcome(session, "BEGIN; INSERT INTO users VALUES ('new')")
+        session.execute("BEGIN; INSERT INTO users VALUES ('new')")
+        assert capture_outcome(session, "INSERT INTO users VALUES ('new')").sqlstate == "23505"
         session.execute("ROLLBACK")
         assert "hidden" not in str(notices), (owner, definition, is_renamed)
         author.execute(f"""
@@ -183,7 +183,7 @@ def test_index_check_accepts_the_objects_of_unrelated_roles(cluster):
         CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE RETURN lower($1);
         CREATE FUNCTION reverse(int) RETURNS int IMMUTABLE RETURN -$1;
         CREATE FUNCTION make_key(input text) RETURNS text LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RETURN fold_case(input); END $$;
+            AS $$ BEGIN RETURN public.fold_case(input); END $$;
         RESET ROLE; CREATE ROLE other; CREATE DOMAIN code AS int; ALTER DOMAIN code OWNER TO other;
         CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO analyst;
         CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('used')""")
@@ -198,12 +198,13 @@ def test_column_of_a_shadowing_table_receives_no_hidden_value(cluster):
         GRANT USAGE ON SCHEMA partner TO analyst;
         CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO analyst;
         CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql
-            AS $$ DECLARE key users.email%TYPE := lower(input); BEGIN RETURN key; END $$;
+            AS $$ DECLARE key users.email%TYPE := lower(input); BEGIN RETURN key; END $$
+            SET search_path = public;
         CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('hidden');
         SET ROLE partner; {RECORDING_DOMAIN.replace("pg_temp", "partner")}""")
     session = cluster.connect(user="analyst", password=PASSWORD)
     notices = []
     session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     session.execute("CREATE TEMPORARY TABLE users (email partner.text) USING heap")
-    capture_outcome(session, "INSERT INTO public.users VALUES ('new')")
-    assert "hidden" not in str(notices)
+    session.execute("INSERT INTO public.users VALUES ('new')")
+    assert notices == ["analyst new"]

@@ -27,7 +27,7 @@ def test_domain_constraint_calls_no_function_of_the_writer(start_cluster, key):
     loader.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     loader.execute("""
         CREATE FUNCTION loader.lower(value text) RETURNS text IMMUTABLE LANGUAGE plpgsql
-            AS $$ BEGIN RAISE INFO '%', value; RETURN value; END $$;
+            AS $$ BEGIN RAISE INFO '%', value; ASSERT value IN ('new', '3'); RETURN value; END $$;
         SET search_path = loader, pg_catalog, public""")
-    capture_outcome(loader, "INSERT INTO users VALUES ('new')")
+    assert capture_outcome(loader, "INSERT INTO users VALUES ('new')").error is None
     assert set(notices) <= {"new", "3"}

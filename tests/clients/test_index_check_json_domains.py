@@ -27,7 +27,7 @@ def test_domain_constraint_calls_no_function_of_the_writer(start_cluster, key):
     loader.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     loader.execute("""
         CREATE FUNCTION pg_temp.report_value(value pg_catalog.text) RETURNS bool LANGUAGE plpgsql
-            AS $$ BEGIN RAISE INFO '%', value; RETURN true; END $$;
+            AS $$ BEGIN RAISE INFO '%', value; RETURN value = 'new'; END $$;
         CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (pg_temp.report_value(VALUE))""")
     outcome = capture_outcome(loader, """INSERT INTO users VALUES ('{"email": "new"}')""")
-    assert set(notices) <= {"new"}, outcome
+    assert outcome.error is None and set(notices) <= {"new"}

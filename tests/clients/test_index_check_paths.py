@@ -20,6 +20,14 @@ def test_loader_cannot_insert_a_duplicate(start_cluster):
         CREATE UNIQUE INDEX ON users (email) WHERE is_active(status);
         CREATE UNIQUE INDEX ON logins (make_key(email)); GRANT INSERT ON users, logins TO loader;
         INSERT INTO users VALUES ('a@x', 'Active'); INSERT INTO logins TABLE users""")
+    loader = cluster.connect(user="loader", password="password")
+    # Without public in the path, is_active() compares text, and omits only the existing row.
+    for table in ["users", "logins"]:
+        outcome = capture_outcome(loader, f"INSERT INTO {table} VALUES ('a@x', 'active')")
+        assert outcome.sqlstate == "42501", table
+    cluster.execute("""
+        ALTER FUNCTION is_active SET search_path = public;
+        ALTER FUNCTION make_key SET search_path = public""")
     for owner, definition in [
         ("analyst", "CREATE TABLE line (id int)"),
         ("analyst", OVERLOAD),

@@ -2,6 +2,7 @@
 
 import random
 
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -36,9 +37,10 @@ CONSTRAINTS = {
 }
 REPORTING_OBJECTS = """
     CREATE FUNCTION lower(value text) RETURNS text LANGUAGE plpgsql
-        AS $$ BEGIN RAISE INFO '%', value; RETURN pg_catalog.lower(value); END $$;
+        AS $$ BEGIN RAISE INFO '%', value; ASSERT value <> 'hidden';
+            RETURN pg_catalog.lower(value); END $$;
     CREATE FUNCTION differs(a varchar, b varchar) RETURNS bool LANGUAGE plpgsql
-        AS $$ BEGIN RAISE INFO '%', a; RETURN textne(a, b); END $$;
+        AS $$ BEGIN RAISE INFO '%', a; ASSERT textne(a, 'hidden'); RETURN textne(a, b); END $$;
     CREATE OPERATOR <> (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = differs)"""
 
 
@@ -86,8 +88,7 @@ def test_shadowing_objects_receive_no_hidden_value(cluster, constraint, has_poli
             CREATE POLICY own_rows ON users USING (email <> 'hidden')""")
     session, notices = connect_loader(cluster)
     session.execute("SET search_path = partner, pg_catalog, public")
-    outcome = insert_users(session, "new")
-    assert outcome.sqlstate == "42501" and " partner." in str(outcome.error)
+    assert insert_users(session, "new").error is None
     session.execute("SET search_path = tools, pg_catalog, public; SET max_parallel_workers = 0")
     assert insert_users(session, "a", "b", "c", "d").error is None
     assert insert_users(session, "e", "f", "g", "HIDDEN").sqlstate in {"23505", "23P01"}
@@ -105,7 +106,7 @@ def test_shadowing_objects_receive_no_hidden_value(cluster, constraint, has_poli
 @pytest.mark.parametrize(
     "definition",
     [
-        "FUNCTION upper(varchar) RETURNS text RETURN 1 / (length($1) - 6)",
+        "FUNCTION upper(varchar) RETURNS text RETURN left($1, 12 / (6 - length($1)))",
         "DOMAIN upper AS text CHECK (VALUE <> 'hidden')",
     ],
 )
@@ -119,8 +120,14 @@ def test_overload_in_a_shared_schema_is_refused(cluster, body, definition):
     session, _ = connect_loader(cluster)
     session.execute(f"BEGIN; CREATE {definition}")
     outcome = insert_users(session, "new")
-    assert outcome.sqlstate == "42501" and "public.upper" in str(outcome.error)
     session.execute("ROLLBACK")
+    assert outcome.sqlstate == "42501" and "SET search_path" in outcome.error.diag.message_hint
+    # The overload gives this row its usual key, and would fail for the hidden row.
+    session, _ = connect_loader(cluster)
+    session.execute(f"BEGIN; CREATE {definition}")
+    outcome = insert_users(session, "NEW")
+    session.execute("ROLLBACK")
+    assert outcome.error is None
 
 
 def test_messages_of_the_owners_function_omit_hidden_values(cluster):
@@ -136,11 +143,19 @@ def test_messages_of_the_owners_function_omit_hidden_values(cluster):
     )
     session, notices = connect_loader(cluster)
     assert insert_users(session, "new").error is None
-    for raised_code, reported_code in [("P0001", "22000"), ("55000", "55000")]:
-        session.execute(f"SET test.code = '{raised_code}'")
+    errors = set()
+    codes = ["P0001", "55000", "53ABC", "57014", "40P01", "42883"]
+    for code in codes:
+        session.execute(f"SET test.code = '{code}'")
         outcome = insert_users(session, "other")
-        assert outcome.sqlstate == reported_code and "hidden" not in str(outcome.error)
-    assert notices == ["new", "other", "other"]
+        errors.add((outcome.sqlstate, str(outcome.error)))
+    [(sqlstate, message)] = errors
+    assert sqlstate == "42501" and "hidden" not in message
+    assert notices == ["new"] + ["other"] * len(codes)
+    session.execute("SET exit_on_error = on")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege) as failure:
+        session.execute("INSERT INTO users VALUES ('other')")
+    assert str(failure.value) == message
 
 
 def test_worker_sees_the_changes_and_shares_the_locks_of_the_transaction(cluster):
@@ -152,6 +167,7 @@ def test_worker_sees_the_changes_and_shares_the_locks_of_the_transaction(cluster
         CREATE FUNCTION find_name(input text) RETURNS text LANGUAGE plpgsql
             AS $$ BEGIN RETURN (SELECT name FROM aliases WHERE alias = input); END $$;
         CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            SET search_path = app
             AS $$ BEGIN RETURN coalesce(find_name(input), input) || 'open'::state; END $$;
         CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO loader;
         CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO aliases VALUES ('a', 'b');
@@ -195,7 +211,7 @@ def test_caught_refusal_of_a_write_fails_the_check(cluster):
         cluster,
         """CREATE SEQUENCE calls; GRANT USAGE ON SEQUENCE calls TO loader;
            CREATE FUNCTION count_call(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
-               BEGIN PERFORM nextval('calls'); RETURN input;
+               BEGIN PERFORM nextval('public.calls'); RETURN input;
                EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
            CREATE UNIQUE INDEX ON users (count_call(email))""",
     )
@@ -209,7 +225,8 @@ def create_waiting_index(cluster):
         """CREATE TABLE IF NOT EXISTS gate () USING heap; GRANT SELECT ON gate TO loader;
            CREATE OR REPLACE FUNCTION read_gate(input varchar) RETURNS text IMMUTABLE
                LANGUAGE plpgsql AS $$ BEGIN
-               IF input = 'hidden' THEN PERFORM FROM gate; END IF; RETURN btrim(input); END $$;
+               IF input = 'hidden' THEN PERFORM FROM public.gate; END IF;
+               RETURN btrim(input); END $$;
            CREATE UNIQUE INDEX ON users (read_gate(email))""",
     )
 
@@ -236,6 +253,77 @@ def test_waiting_worker_can_be_canceled_and_breaks_a_deadlock(cluster):
     sqlstates = {capture_outcome(blocker, "LOCK users").sqlstate, outcome.result().sqlstate}
     assert sqlstates == {"40P01", None}
     blocker.execute("ROLLBACK")
+
+
+def test_terminated_worker_fails_the_write(cluster):
+    create_waiting_index(cluster)
+    session, _ = connect_loader(cluster)
+    with cluster.connect() as blocker:
+        blocker.execute("BEGIN; LOCK gate")
+        for _ in range(40):
+            outcome = start_waiting_insert(cluster, session, "new")
+            cluster.execute(f"""
+                SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                WHERE leader_pid = {session.info.backend_pid}""")
+            assert outcome.result().sqlstate == "57P01"
+    assert insert_users(session, "new").error is None
+
+
+def test_caught_lock_timeout_fails_the_check(cluster):
+    create_users(
+        cluster,
+        """CREATE TABLE IF NOT EXISTS gate () USING heap;
+           CREATE FUNCTION try_gate(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+               SET lock_timeout = 1 AS $$ BEGIN
+               IF input = 'hidden' THEN PERFORM FROM public.gate; END IF; RETURN lower(input);
+               EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
+           CREATE UNIQUE INDEX ON users (try_gate(email))""",
+    )
+    with cluster.connect() as blocker:
+        blocker.execute("BEGIN; LOCK gate")
+        assert insert_users(connect_loader(cluster)[0], "HIDDEN").sqlstate == "55P03"
+
+
+@pytest.mark.parametrize(
+    "rewrite",
+    ["ALTER TABLE names ADD id serial", "TRUNCATE names; INSERT INTO names VALUES ('b')"],
+)
+def test_rewrite_of_a_lookup_table_admits_no_duplicate(cluster, rewrite):
+    create_users(
+        cluster,
+        """DROP TABLE IF EXISTS names; CREATE TABLE names (name text) WITH (mpp.replicated);
+           INSERT INTO names VALUES ('b');
+           CREATE OR REPLACE FUNCTION read_name(input text) RETURNS text IMMUTABLE
+               LANGUAGE plpgsql AS $$ BEGIN
+               IF input = 'hidden' THEN RETURN (SELECT name FROM public.names); END IF;
+               RETURN input; END $$;
+           CREATE UNIQUE INDEX ON users (read_name(email))""",
+    )
+    session, _ = connect_loader(cluster)
+    assert insert_users(session, "b").sqlstate == "23505"
+    with cluster.connect() as blocker:
+        blocker.execute(f"BEGIN; {rewrite}")
+        outcome = start_waiting_insert(cluster, session, "b")
+    assert outcome.result().sqlstate in {"23505", "40001"}
+
+
+@pytest.mark.parametrize("handler", ["", "EXCEPTION WHEN OTHERS THEN RETURN NULL;"])
+def test_rewrite_of_a_catalog_admits_no_duplicate(cluster, handler):
+    create_users(
+        cluster,
+        f"""CREATE TABLE IF NOT EXISTS gate () USING heap;
+            CREATE OR REPLACE FUNCTION get_length(input text) RETURNS int IMMUTABLE
+                LANGUAGE plpgsql AS $$ BEGIN
+                IF input = 'hidden' THEN PERFORM FROM public.gate; END IF;
+                RETURN length(input)::numeric + 0; {handler} END $$;
+            CREATE UNIQUE INDEX ON users (get_length(email))""",
+    )
+    with cluster.connect() as blocker:
+        blocker.execute("BEGIN; LOCK gate")
+        outcome = start_waiting_insert(cluster, connect_loader(cluster)[0], "HIDDEN")
+        for catalog in ["pg_operator", "pg_cast"]:
+            cluster.execute(f"VACUUM FULL {catalog}")
+    assert outcome.result().sqlstate == "23505"
 
 
 def test_running_worker_ignores_a_new_shadowing_object(cluster):

@@ -126,7 +126,8 @@ def test_index_function_reads_hidden_rows(owner, analyst, language, body):
     analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     analyst.execute(f"""
         CREATE OR REPLACE FUNCTION analyst.lower(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RAISE INFO '%', value; RETURN pg_catalog.lower(value); END $$;
+            AS $$ BEGIN RAISE INFO '%', value; ASSERT value NOT LIKE 'HIDDEN%';
+                RETURN pg_catalog.lower(value); END $$;
         SET search_path = analyst, pg_catalog, public;
         INSERT INTO {table} VALUES ('new')""")
     assert set(notices) == {"new"}
@@ -268,6 +269,9 @@ def test_index_function_keeps_its_schemas(owner, analyst):
         CREATE UNIQUE INDEX ON members (get_login(email));
         INSERT INTO members VALUES ('a@b');
         GRANT INSERT ON members TO analyst""")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="SET search_path"):
+        analyst.execute("INSERT INTO members VALUES ('c@b')")
+    owner.execute("ALTER FUNCTION get_login SET search_path = public")
     analyst.execute("INSERT INTO members VALUES ('c@b')")
     with pytest.raises(psycopg.errors.UniqueViolation):
         analyst.execute("INSERT INTO members VALUES ('a@d')")
@@ -286,11 +290,12 @@ def test_index_function_gets_no_temporary_type(owner, analyst):
     analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     analyst.execute("""
         CREATE FUNCTION pg_temp.print_value(value text) RETURNS bool LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RAISE INFO '%', value; RETURN true; END $$;
+            AS $$ BEGIN RAISE INFO '%', value; RETURN value <> 'HIDDEN'; END $$;
         CREATE DOMAIN pg_temp.address AS text CHECK (pg_temp.print_value(VALUE));
         SET search_path = pg_catalog""")
-    with pytest.raises(psycopg.errors.DataException, match="SQLSTATE 42704"):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="SET search_path"):
         analyst.execute("INSERT INTO public.readers VALUES ('new')")
+    owner.execute("ALTER FUNCTION fold_address SET search_path = public")
     analyst.execute("RESET search_path; INSERT INTO readers VALUES ('new')")
     with pytest.raises(psycopg.errors.UniqueViolation):
         analyst.execute("INSERT INTO readers VALUES ('hidden')")

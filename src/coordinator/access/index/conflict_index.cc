@@ -117,6 +117,16 @@ const IndexRow* ConflictIndex::find_conflict(const IndexRow& row) {
   return nullptr;
 }
 
+bool ConflictIndex::are_keys_equal(const IndexRow& left, const IndexRow& right) const {
+  const EntryOrder is_less{this};
+  const auto has_same_range = [&](const Entry& first, const Entry& second) {
+    return first.range == nullptr ||
+           call_postgres([&] { return range_eq_internal(range_type_, first.range, second.range); });
+  };
+  return !is_less({&left}, {&right}) && !is_less({&right}, {&left}) &&
+         std::ranges::equal(list_entries(left), list_entries(right), has_same_range);
+}
+
 IndexRow& ConflictIndex::copy_row(const IndexRow& row) {
   const size_t limit_bytes = get_session_memory_budget().get_limit_bytes();
   if (MemoryContextMemAllocated(memory_, false) + entries_.size() * kEntryBytes > limit_bytes) {

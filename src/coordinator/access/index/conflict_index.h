@@ -34,6 +34,8 @@ class ConflictIndex {
   [[nodiscard]] bool can_conflict(const IndexRow& row) const;
   // Precondition of the remaining methods: can_conflict(row).
   const IndexRow* find_conflict(const IndexRow& row);
+  // Returns whether the rows are in one group and have the same period.
+  [[nodiscard]] bool are_keys_equal(const IndexRow& left, const IndexRow& right) const;
   // Precondition: the row has no conflict. Returns a copy, which lives as long as this object.
   IndexRow& add_row(const IndexRow& row);
   // A group has the rows that are equal in the rule's equalities.

@@ -7,6 +7,7 @@
 
 #include "coordinator/access/index/index_code.h"
 #include "coordinator/access/index/key_evaluator.h"
+#include "coordinator/access/index/key_verification.h"
 #include "coordinator/access/index/key_worker.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/analysis/postgres_tree.h"
@@ -204,7 +205,7 @@ class RowLoader {
         evaluator_(index) {}
 
   void load_table() {
-    visit_current_rows(table_, [&](TupleTableSlot* row) { add_row(row); });
+    visit_current_rows(table_, CurrentRowsSnapshot(), [&](TupleTableSlot* row) { add_row(row); });
   }
 
   void load_group(const IndexRow& key) {
@@ -305,6 +306,8 @@ class CheckedTable {
   struct IndexState {
     std::optional<ConflictIndex> rows;
     bool has_interpreted_comparison = false;
+    // From the role of the last check.
+    bool were_rows_hidden = false;
     // Otherwise `rows` has only its marked groups.
     bool is_complete = false;
     int group_load_count = 0;
@@ -340,17 +343,17 @@ class CheckedTable {
   // Reads the rows that can conflict with `row`, or returns false if a worker must search them.
   bool load_candidates(Relation table, Relation index, IndexState& state, const IndexRow& row,
                        bool is_row_written) {
-    const auto are_rows_hidden = [&] {
-      return !call_postgres([&] { return can_role_read_table(GetUserId(), table); });
-    };
-    if (state.has_interpreted_comparison && are_rows_hidden()) {
-      // Another role of the transaction may have loaded keys, which would lack the new one.
+    const bool are_rows_hidden =
+        !call_postgres([&] { return can_role_read_table(GetUserId(), table); });
+    // The keys of the session and those of a worker can differ.
+    if (std::exchange(state.were_rows_hidden, are_rows_hidden) != are_rows_hidden &&
+        (state.has_interpreted_comparison || has_name_lookup(index))) {
       discard_keys(index, state);
-      return false;
     }
+    if (state.has_interpreted_comparison && are_rows_hidden) return false;
     if (state.is_complete || state.rows->is_group_marked(row)) return true;
     const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;
-    if (!are_rows_hidden() || !has_name_lookup(index)) {
+    if (!are_rows_hidden || !has_name_lookup(index)) {
       load_in_session(table, index, state, row, own_locator);
       return true;
     }
@@ -418,11 +421,6 @@ class CheckedTable {
 // A caller keeps its own reference, because an index's function may abort a subtransaction.
 std::map<StorageId, std::shared_ptr<CheckedTable>> checked_tables;
 
-bool has_checked_index(Relation table) {
-  return table->rd_rel->relhasindex && is_distributed_table(table) &&
-         describe_table(table)->has_checked_index;
-}
-
 // Returns null if the table has no checked index.
 std::shared_ptr<CheckedTable> lock_table(Relation table) {
   if (!has_checked_index(table)) return nullptr;
@@ -443,6 +441,11 @@ std::shared_ptr<CheckedTable> lock_table(Relation table) {
 }
 
 }  // namespace
+
+bool has_checked_index(Relation table) {
+  return table->rd_rel->relhasindex && is_distributed_table(table) &&
+         describe_table(table)->has_checked_index;
+}
 
 bool lock_checked_table(Relation table) { return lock_table(table) != nullptr; }
 
@@ -474,6 +477,7 @@ bool note_removed_version(Relation table, CommandId command_id, int64_t locator)
 
 void check_new_row(Relation table, Relation index, const IndexRow& row) {
   const TemporaryMemory memory;
+  note_unverified_key(index, row);
   lock_table(table)->check_row(table, index, row);
 }
 
@@ -495,6 +499,7 @@ void validate_checked_index(Relation table, Relation index) {
 }
 
 void discard_index_checks(SubTransactionId first_id) {
+  discard_unverified_rows(first_id);
   std::erase_if(checked_tables,
                 [&](const auto& entry) { return entry.second->is_used_since(first_id); });
 }

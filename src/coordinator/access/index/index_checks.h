@@ -14,6 +14,8 @@ extern "C" {
 
 namespace mpp {
 
+bool has_checked_index(Relation table);
+
 // Waits for the table's other writers if it has a checked index, and returns whether it has.
 bool lock_checked_table(Relation table);
 // Returns false instead of waiting, and true otherwise.

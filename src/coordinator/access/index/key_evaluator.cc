@@ -12,8 +12,8 @@ extern "C" {
 
 namespace mpp {
 
-void visit_current_rows(Relation table, absl::FunctionRef<void(TupleTableSlot*)> visit) {
-  const CurrentRowsSnapshot snapshot;
+void visit_current_rows(Relation table, const CurrentRowsSnapshot& snapshot,
+                        absl::FunctionRef<void(TupleTableSlot*)> visit) {
   TupleTableSlot* row = call_postgres([&] { return table_slot_create(table, nullptr); });
   TableScanDesc scan =
       call_postgres([&] { return table_beginscan(table, snapshot.get(), 0, nullptr); });

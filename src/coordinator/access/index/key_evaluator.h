@@ -19,9 +19,9 @@ class CurrentRowsSnapshot : public LatestSnapshot {
   CurrentRowsSnapshot() { ++get()->curcid; }
 };
 
-// Visits the rows of a CurrentRowsSnapshot. Does not use the planner, which would read an index
-// that is being built.
-void visit_current_rows(Relation table, absl::FunctionRef<void(TupleTableSlot*)> visit);
+// Does not use the planner, which would read an index that is being built.
+void visit_current_rows(Relation table, const CurrentRowsSnapshot& snapshot,
+                        absl::FunctionRef<void(TupleTableSlot*)> visit);
 
 class KeyEvaluator {
  public:

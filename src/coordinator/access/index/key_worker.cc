@@ -1,29 +1,25 @@
 #include "coordinator/access/index/key_worker.h"
 
-#include <absl/cleanup/cleanup.h>
-
+#include <atomic>
 #include <chrono>
 
+#include "common/serialization.h"
 #include "coordinator/access/index/index_code.h"
 #include "coordinator/access/index/key_evaluator.h"
-#include "coordinator/access/index/name_guard.h"
+#include "coordinator/access/index/owner_evaluation.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/query/analysis/postgres_tree.h"
-#include "postgres/restricted_role_scope.h"
 
 extern "C" {
-#include "access/detoast.h"
 #include "access/parallel.h"
-#include "catalog/namespace.h"
+#include "access/sysattr.h"
 #include "executor/executor.h"
-#include "storage/buffile.h"
+#include "optimizer/optimizer.h"
+#include "storage/ipc.h"
 #include "storage/latch.h"
-#include "storage/sharedfileset.h"
-#include "tcop/tcopprot.h"
-#include "utils/builtins.h"
-#include "utils/guc.h"
-#include "utils/lsyscache.h"
+#include "storage/proc.h"
+#include "storage/shm_mq.h"
 #include "utils/wait_event.h"
 }
 
@@ -33,97 +29,76 @@ namespace {
 // The processes that hold the slots may be waiting for this transaction.
 constexpr std::chrono::seconds kWorkerSlotTimeout(60);
 constexpr long kWorkerSlotPollMilliseconds = 10;
-constexpr uint64 kTaskKey = 1;
-// The transaction's state, the searched key if there is one, and the rows.
-constexpr const char* kInputFileName = "input";
-constexpr const char* kOutputFileName = "output";
+constexpr uint64 kChannelKey = 1;
+constexpr size_t kQueueBytes = size_t{64} << 10;
+constexpr size_t kBatchBytes = size_t{256} << 10;
 
-// In a shared memory segment, whose release deletes the files.
-struct SharedTask {
-  SharedFileSet files;
-  Oid table_oid;
-  Oid index_oid;
-  bool has_searched_key;
-  // Set by the worker if the output is incomplete, and the session must omit that schema.
-  Oid shadowing_schema_oid;
+// The session sends a Task, and then batches of rows, the last of which is empty. The worker
+// answers each other batch with one of keys.
+struct SharedChannel {
+  alignas(MAXIMUM_ALIGNOF) char request_queue[kQueueBytes];
+  alignas(MAXIMUM_ALIGNOF) char reply_queue[kQueueBytes];
+  std::atomic<bool> has_worker_exited = false;
 };
 
-// A sequence of byte strings, each with a locator. After an error, the abort closes the file.
-class RecordFile {
- public:
-  enum class Mode : uint8_t { kRead, kWrite };
+struct Task {
+  Oid table_oid = InvalidOid;
+  Oid index_oid = InvalidOid;
+  // The rows have keys, which the worker compares with its own.
+  bool is_verification = false;
+  std::string searched_key;
+  std::string transaction_writes;
+};
 
-  RecordFile(SharedTask& task, const char* name, Mode mode)
-      : file_(call_postgres([&] {
-          if (mode == Mode::kRead) return BufFileOpenFileSet(&task.files.fs, name, O_RDONLY, false);
-          return BufFileCreateFileSet(&task.files.fs, name);
-        })) {}
+struct RowBatch {
+  std::vector<EncodedRow> rows;
+};
 
-  void write_record(int64_t locator, std::string_view bytes) {
-    const Header header{locator, bytes.size()};
-    call_postgres([&] {
-      BufFileWrite(file_, &header, sizeof header);
-      BufFileWrite(file_, bytes.data(), bytes.size());
-    });
+// Returns false if the other process has detached.
+bool send_message(shm_mq_handle* queue, std::string_view bytes) {
+  return call_postgres([&] {
+    return shm_mq_send(queue, bytes.size(), bytes.data(), false, true) == SHM_MQ_SUCCESS;
+  });
+}
+
+// Returns nullopt if the other process has detached.
+template <typename Message>
+std::optional<Message> receive_message(shm_mq_handle* queue) {
+  Size byte_count = 0;
+  void* bytes = nullptr;
+  if (call_postgres([&] { return shm_mq_receive(queue, &byte_count, &bytes, false); }) !=
+      SHM_MQ_SUCCESS) {
+    return std::nullopt;
   }
+  return deserialize<Message>(std::string_view(static_cast<const char*>(bytes), byte_count));
+}
 
-  void write_row(int64_t locator, TupleDesc descriptor, const Datum* values, const bool* nulls) {
-    MinimalTuple tuple =
-        call_postgres([&] { return heap_form_minimal_tuple(descriptor, values, nulls, 0); });
-    write_record(locator, {reinterpret_cast<const char*>(tuple), tuple->t_len});
-    pfree(tuple);
-  }
-
-  // A key can point into a TOAST table that only this process can read.
-  void write_key(const IndexRow& key, TupleDesc descriptor) {
-    Datum values[INDEX_MAX_KEYS];
+// A value can point into a TOAST table that only this process can read.
+std::string encode_values(TupleDesc descriptor, const Datum* values, const bool* nulls) {
+  std::vector<Datum> plain_values(values, values + descriptor->natts);
+  MinimalTuple tuple = call_postgres([&] {
     for (int position = 0; position < descriptor->natts; ++position) {
-      const Datum value = key.values[position];
-      values[position] =
-          key.nulls[position] || TupleDescAttr(descriptor, position)->attlen != -1
-              ? value
-              : call_postgres([&] { return PointerGetDatum(PG_DETOAST_DATUM_PACKED(value)); });
+      if (!nulls[position] && TupleDescAttr(descriptor, position)->attlen == -1)
+        plain_values[position] = PointerGetDatum(PG_DETOAST_DATUM_PACKED(values[position]));
     }
-    write_row(key.locator, descriptor, values, key.nulls);
+    return heap_form_minimal_tuple(descriptor, plain_values.data(), nulls, 0);
+  });
+  std::string bytes(reinterpret_cast<const char*>(tuple), tuple->t_len);
+  pfree(tuple);
+  for (int position = 0; position < descriptor->natts; ++position) {
+    if (plain_values[position] != values[position]) pfree(DatumGetPointer(plain_values[position]));
   }
+  return bytes;
+}
 
-  // Returns the bytes in the current memory context, or nullopt at the end of the file.
-  std::optional<std::span<char>> read_record() {
-    return call_postgres([&]() -> std::optional<std::span<char>> {
-      if (BufFileReadMaybeEOF(file_, &header_, sizeof header_, true) == 0) return std::nullopt;
-      auto* bytes = static_cast<char*>(palloc(header_.byte_count));
-      BufFileReadExact(file_, bytes, header_.byte_count);
-      return std::span(bytes, header_.byte_count);
-    });
-  }
-
-  // Returns false at the end of the file. The next call frees the row.
-  bool read_row(TupleTableSlot* slot) {
-    const std::optional<std::span<char>> bytes = read_record();
-    if (!bytes) return false;
-    call_postgres([&] {
-      slot_getallattrs(
-          ExecStoreMinimalTuple(reinterpret_cast<MinimalTuple>(bytes->data()), slot, true));
-    });
-    return true;
-  }
-
-  // The locator of the last record that was read.
-  [[nodiscard]] int64_t get_locator() const { return header_.locator; }
-
-  void close_file() {
-    call_postgres([&] { BufFileClose(file_); });
-  }
-
- private:
-  struct Header {
-    int64_t locator = 0;
-    size_t byte_count = 0;
-  };
-
-  BufFile* file_;
-  Header header_;
-};
+TupleTableSlot* decode_values(std::string_view bytes, TupleTableSlot* slot) {
+  call_postgres([&] {
+    void* tuple = MemoryContextAlloc(slot->tts_mcxt, bytes.size());
+    memcpy(tuple, bytes.data(), bytes.size());
+    slot_getallattrs(ExecStoreMinimalTuple(static_cast<MinimalTuple>(tuple), slot, true));
+  });
+  return slot;
+}
 
 // The slot's descriptor is not counted, so the slot needs no release.
 TupleTableSlot* make_row_slot(Relation table) {
@@ -146,117 +121,152 @@ TupleTableSlot* make_key_slot(Relation index) {
   });
 }
 
-void write_keys(SharedTask& task, Relation table, RecordFile& input) {
-  const OpenRelation index(task.index_oid);
-  TupleTableSlot* key_slot = make_key_slot(index.get());
-  const absl::flat_hash_set<int64_t> no_locators;
-  ConflictIndex searched_keys(index.get(), *describe_conflict_rule(index.get()), no_locators);
-  if (task.has_searched_key && input.read_row(key_slot))
-    searched_keys.add_row({0, key_slot->tts_values, key_slot->tts_isnull});
-  KeyEvaluator evaluator(index.get());
-  RecordFile output(task, kOutputFileName, RecordFile::Mode::kWrite);
-  for (TupleTableSlot* row = make_row_slot(table); input.read_row(row);) {
-    check_for_interrupts();
-    const IndexRow* key = evaluator.evaluate_key(row, input.get_locator());
-    if (key == nullptr || !searched_keys.can_conflict(*key)) continue;
-    const MemoryContextScope scope(evaluator.get_row_memory());
-    if (task.has_searched_key && searched_keys.find_conflict(*key) == nullptr) continue;
-    output.write_key(*key, key_slot->tts_tupleDescriptor);
-    if (task.has_searched_key) break;
+// The worker's side of a task.
+class KeyProducer {
+ public:
+  KeyProducer(const Task& task, Relation table, Relation index)
+      : task_(task),
+        encoder_(table, index),
+        keys_(index, *describe_conflict_rule(index), no_locators_),
+        evaluator_(index) {
+    if (!task.searched_key.empty()) keys_.add_row(encoder_.decode_key(0, task.searched_key));
   }
-  output.close_file();
+
+  RowBatch process_batch(const RowBatch& batch) {
+    RowBatch reply;
+    for (const EncodedRow& row : batch.rows) {
+      if (has_found_conflict_) break;
+      check_for_interrupts();
+      const IndexRow* key =
+          evaluator_.evaluate_key(encoder_.decode_columns(row.columns), row.locator);
+      const MemoryContextScope scope(evaluator_.get_row_memory());
+      if (key != nullptr && !keys_.can_conflict(*key)) key = nullptr;
+      if (task_.is_verification) {
+        verify_key(row, key);
+      } else if (key != nullptr && is_requested(*key)) {
+        reply.rows.push_back({row.locator, {}, encoder_.encode_key(*key)});
+      }
+      check_owner_evaluation();
+    }
+    return reply;
+  }
+
+ private:
+  bool is_requested(const IndexRow& key) {
+    if (task_.searched_key.empty()) return true;
+    has_found_conflict_ = keys_.find_conflict(key) != nullptr;
+    return has_found_conflict_;
+  }
+
+  // `key` is null if the row can have no conflict.
+  void verify_key(const EncodedRow& row, const IndexRow* key) {
+    const IndexRow session_key = row.key.empty() ? IndexRow{} : encoder_.decode_key(0, row.key);
+    const bool has_session_key = !row.key.empty() && keys_.can_conflict(session_key);
+    if (key == nullptr ? has_session_key
+                       : !has_session_key || !keys_.are_keys_equal(*key, session_key)) {
+      throw Error(sqlstate::kInsufficientPrivilege, "a new row has another key in the session");
+    }
+  }
+
+  const Task& task_;
+  const absl::flat_hash_set<int64_t> no_locators_;
+  RowEncoder encoder_;
+  ConflictIndex keys_;
+  KeyEvaluator evaluator_;
+  bool has_found_conflict_ = false;
+};
+
+// The session detaches early only when it aborts.
+void run_task(shm_mq_handle* requests, shm_mq_handle* replies) {
+  const std::optional<Task> task = receive_message<Task>(requests);
+  if (!task) return;
+  adopt_leader_writes(task->transaction_writes);
+  const OpenRelation table(task->table_oid);
+  const OpenRelation index(task->index_oid);
+  evaluate_as_table_owner(table.get(), index.get(), [&] {
+    KeyProducer producer(*task, table.get(), index.get());
+    while (const std::optional<RowBatch> batch = receive_message<RowBatch>(requests)) {
+      if (batch->rows.empty() || !send_message(replies, serialize(producer.process_batch(*batch))))
+        break;
+    }
+  });
 }
 
-// PostgreSQL calls this for each message. A function that catches the refusal of a write would
-// return another key than in the session.
-void note_parallel_restriction(void* is_restricted) {
-  if (geterrcode() == ERRCODE_INVALID_TRANSACTION_STATE) *as<bool>(is_restricted) = true;
-}
+// The session's side of a task. After an error, the abort ends the worker and the parallel mode.
+class KeyWorker {
+ public:
+  using KeyVisitor = absl::FunctionRef<void(const EncodedRow&)>;
 
-std::optional<ShadowingObject> write_keys_privately(SharedTask& task, Relation table) {
-  RecordFile input(task, kInputFileName, RecordFile::Mode::kRead);
-  const std::span<char> transaction = *input.read_record();
-  adopt_leader_writes({transaction.data(), transaction.size()});
-  bool is_restricted = false;
-  ErrorContextCallback callback{nullptr, note_parallel_restriction, &is_restricted};
-  std::optional<ShadowingObject> shadowing_object;
-  try {
-    error_context_stack = &callback;
-    const absl::Cleanup restore = [destination = std::exchange(whereToSendOutput, DestNone)] {
-      whereToSendOutput = destination;
-      error_context_stack = nullptr;
-    };
-    shadowing_object = run_with_name_guard(table, [&] {
-      // Only the session knows which copies and views lack the transaction's writes.
-      set_scoped_setting("mpp.enable_query_pushdown", "off");
-      write_keys(task, table, input);
-    });
-  } catch (const Error& error) {
-    if (!is_restricted) report_without_values(error);
+  // `add_rows` runs in parallel mode, and calls add_row().
+  static void run_task(Task task, Relation index, absl::FunctionRef<void(KeyWorker&)> add_rows,
+                       KeyVisitor visit) {
+    task.transaction_writes = export_transaction_writes();
+    KeyWorker worker(visit);
+    try {
+      call_postgres([&] { worker.launch_process(index); });
+      worker.send_request(serialize(task));
+      add_rows(worker);
+      worker.finish_task();
+    } catch (const PostgresError& error) {
+      // The worker sends no FATAL error, whose context could quote a row.
+      if (error.get_info().sqlstate != sqlstate::kObjectNotInPrerequisiteState ||
+          worker.channel_ == nullptr || !worker.channel_->has_worker_exited) {
+        throw;
+      }
+      throw_error("57P01", "the worker that checks index \"{}\" was terminated",
+                  RelationGetRelationName(index));
+    }
   }
-  if (is_restricted) {
-    throw Error(sqlstate::kInsufficientPrivilege,
-                fmt::format("cannot check the indexes of table \"{}\" with a function that changes "
-                            "data or settings",
-                            RelationGetRelationName(table)),
-                "The function would do so for existing rows, which the role may not read.");
-  }
-  input.close_file();
-  return shadowing_object;
-}
 
-void run_task(dsm_handle handle) {
-  dsm_segment* segment = call_postgres([&] { return dsm_attach(handle); });
-  if (segment == nullptr)
-    throw Error(sqlstate::kObjectNotInPrerequisiteState, "the index check has ended");
-  SharedTask& task = *as<SharedTask>(dsm_segment_address(segment));
-  const OpenRelation table(task.table_oid);
-  const std::optional<ShadowingObject> object = write_keys_privately(task, table.get());
-  if (object && (!object->is_in_own_schema || object->schema_oid == task.shadowing_schema_oid)) {
-    throw Error(sqlstate::kInsufficientPrivilege,
-                fmt::format("cannot check the indexes of table \"{}\" with untrusted {}",
-                            RelationGetRelationName(table.get()), object->description),
-                "A function of an index finds it by a name that another role's object has too, and "
-                "its owner may not read all rows.",
-                "Remove its schema from search_path, rename it, or give it to the table's owner.");
+  void add_row(EncodedRow row) {
+    batch_bytes_ += sizeof row + row.columns.size() + row.key.size();
+    batch_.rows.push_back(std::move(row));
+    if (batch_bytes_ >= kBatchBytes) send_batch();
   }
-  task.shadowing_schema_oid = object ? object->schema_oid : InvalidOid;
-  call_postgres([&] { dsm_detach(segment); });
-}
 
-// C-style code. Returns false if no slot or shared memory segment is free. An abort ends the worker
-// and the parallel mode.
-bool try_run_worker(dsm_handle handle) {
-  EnterParallelMode();
-  ParallelContext* context = CreateParallelContext("pg_mpp", "mpp_key_worker_main", 1);
-  shm_toc_estimate_chunk(&context->estimator, sizeof handle);
-  shm_toc_estimate_keys(&context->estimator, 1);
-  InitializeParallelDSM(context);
-  void* argument = shm_toc_allocate(context->toc, sizeof handle);
-  shm_toc_insert(context->toc, kTaskKey, memcpy(argument, &handle, sizeof handle));
-  // The check cannot do without the worker, unlike the plans for which this limit is meant.
-  const int worker_limit = std::exchange(max_parallel_workers, max_worker_processes);
-  PG_TRY();
-  {
-    LaunchParallelWorkers(context);
-  }
-  PG_FINALLY();
-  {
-    max_parallel_workers = worker_limit;
-  }
-  PG_END_TRY();
-  const bool is_launched = context->nworkers_launched > 0;
-  WaitForParallelWorkersToFinish(context);
-  DestroyParallelContext(context);
-  ExitParallelMode();
-  return is_launched;
-}
+ private:
+  explicit KeyWorker(KeyVisitor visit) : visit_(visit) {}
 
-void run_worker(dsm_handle handle, Relation index) {
-  const auto deadline = std::chrono::steady_clock::now() + kWorkerSlotTimeout;
-  call_postgres([&] {
+  // C-style code. Returns false if no slot or shared memory segment is free.
+  bool try_launch_process() {
+    EnterParallelMode();
+    context_ = CreateParallelContext("pg_mpp", "mpp_key_worker_main", 1);
+    shm_toc_estimate_chunk(&context_->estimator, sizeof(SharedChannel));
+    shm_toc_estimate_keys(&context_->estimator, 1);
+    InitializeParallelDSM(context_);
+    auto* channel = new (shm_toc_allocate(context_->toc, sizeof(SharedChannel))) SharedChannel;
+    shm_toc_insert(context_->toc, kChannelKey, channel);
+    shm_mq* request_queue = shm_mq_create(channel->request_queue, kQueueBytes);
+    shm_mq* reply_queue = shm_mq_create(channel->reply_queue, kQueueBytes);
+    shm_mq_set_sender(request_queue, MyProc);
+    shm_mq_set_receiver(reply_queue, MyProc);
+    // The check cannot do without the worker, unlike the plans for which this limit is meant.
+    const int worker_limit = std::exchange(max_parallel_workers, max_worker_processes);
+    PG_TRY();
+    {
+      LaunchParallelWorkers(context_);
+    }
+    PG_FINALLY();
+    {
+      max_parallel_workers = worker_limit;
+    }
+    PG_END_TRY();
+    if (context_->nworkers_launched == 0) {
+      DestroyParallelContext(context_);
+      ExitParallelMode();
+      return false;
+    }
+    channel_ = channel;
+    requests_ = shm_mq_attach(request_queue, context_->seg, context_->worker[0].bgwhandle);
+    replies_ = shm_mq_attach(reply_queue, context_->seg, context_->worker[0].bgwhandle);
+    return true;
+  }
+
+  // C-style code.
+  void launch_process(Relation index) {
+    const auto deadline = std::chrono::steady_clock::now() + kWorkerSlotTimeout;
     PushActiveSnapshot(ActiveSnapshotSet() ? GetActiveSnapshot() : GetTransactionSnapshot());
-    while (!try_run_worker(handle)) {
+    while (!try_launch_process()) {
       if (std::chrono::steady_clock::now() > deadline) {
         ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
                 errmsg("no background worker slot is free for the check of index \"%s\"",
@@ -268,71 +278,148 @@ void run_worker(dsm_handle handle, Relation index) {
       ResetLatch(MyLatch);
       CHECK_FOR_INTERRUPTS();
     }
-    PopActiveSnapshot();
-  });
-}
+  }
 
-void remove_from_search_path(Oid removed_oid) {
-  set_scoped_setting("search_path", call_postgres([&] {
-                       StringInfo path = makeStringInfo();
-                       foreach_oid(oid, fetch_search_path(true)) {
-                         if (oid == removed_oid || isTempNamespace(oid)) continue;
-                         appendStringInfo(path, "%s%s", path->len > 0 ? ", " : "",
-                                          quote_identifier(get_namespace_name(oid)));
-                       }
-                       return path->data;
-                     }));
-}
+  // Throws the worker's error. A worker that exits without a message signals the session before it
+  // detaches, so WaitForParallelWorkersToFinish() alone can miss its end.
+  void await_exit() {
+    call_postgres([&] {
+      WaitForBackgroundWorkerShutdown(context_->worker[0].bgwhandle);
+      HandleParallelMessageInterrupt();
+      WaitForParallelWorkersToFinish(context_);
+    });
+  }
 
-// Returns the number of rows.
-int64_t write_input(SharedTask& task, const KeyRequest& request, TupleDesc key_descriptor) {
-  RecordFile input(task, kInputFileName, RecordFile::Mode::kWrite);
-  input.write_record(0, export_transaction_writes());
-  if (request.searched_key != nullptr) input.write_key(*request.searched_key, key_descriptor);
-  int64_t row_count = 0;
-  visit_current_rows(request.table, [&](TupleTableSlot* row) {
-    ++row_count;
-    const int64_t locator = get_row_locator(row->tts_tid);
-    if (request.is_skipped(locator)) return;
-    call_postgres([&] { slot_getallattrs(row); });
-    input.write_row(locator, row->tts_tupleDescriptor, row->tts_values, row->tts_isnull);
-  });
-  input.close_file();
-  return row_count;
-}
+  [[noreturn]] void report_early_exit() {
+    await_exit();
+    throw Error(sqlstate::kInternalError, "the worker of an index check has ended early");
+  }
+
+  void send_request(std::string_view bytes) {
+    if (!send_message(requests_, bytes)) report_early_exit();
+  }
+
+  // The worker reads no batch before it has sent its last reply.
+  void send_batch() {
+    if (std::exchange(is_reply_pending_, !batch_.rows.empty())) {
+      const std::optional<RowBatch> reply = receive_message<RowBatch>(replies_);
+      if (!reply) report_early_exit();
+      for (const EncodedRow& row : reply->rows) visit_(row);
+    }
+    send_request(serialize(std::exchange(batch_, {})));
+    batch_bytes_ = 0;
+  }
+
+  void finish_task() {
+    if (!batch_.rows.empty()) send_batch();
+    send_batch();
+    await_exit();
+    channel_ = nullptr;
+    call_postgres([&] {
+      shm_mq_detach(requests_);
+      shm_mq_detach(replies_);
+      DestroyParallelContext(context_);
+      ExitParallelMode();
+      PopActiveSnapshot();
+    });
+  }
+
+  const KeyVisitor visit_;
+  ParallelContext* context_ = nullptr;
+  SharedChannel* channel_ = nullptr;
+  shm_mq_handle* requests_ = nullptr;
+  shm_mq_handle* replies_ = nullptr;
+  RowBatch batch_;
+  size_t batch_bytes_ = 0;
+  bool is_reply_pending_ = false;
+};
 
 }  // namespace
 
+RowEncoder::RowEncoder(Relation table, Relation index)
+    : row_slot_(make_row_slot(table)),
+      key_slot_(make_key_slot(index)),
+      is_column_used_(table->rd_att->natts) {
+  call_postgres([&] {
+    Bitmapset* numbers = nullptr;
+    auto* expressions = as<List>(read_index_definition(index, Anum_pg_index_indexprs));
+    for (int position = 0; position < index->rd_index->indnkeyatts; ++position)
+      pull_varattnos(as_node(get_index_key_expression(index, position, expressions)), 1, &numbers);
+    pull_varattnos(read_index_definition(index, Anum_pg_index_indpred), 1, &numbers);
+    const auto is_used = [&](int number) {
+      return bms_is_member(number - FirstLowInvalidHeapAttributeNumber, numbers);
+    };
+    for (int position = 0; position < table->rd_att->natts; ++position)
+      is_column_used_[position] = is_used(InvalidAttrNumber) || is_used(position + 1);
+  });
+}
+
+std::string RowEncoder::encode_columns(TupleTableSlot* row) const {
+  call_postgres([&] { slot_getallattrs(row); });
+  bool nulls[MaxTupleAttributeNumber];
+  for (size_t position = 0; position < is_column_used_.size(); ++position)
+    nulls[position] = row->tts_isnull[position] || !is_column_used_[position];
+  return encode_values(row_slot_->tts_tupleDescriptor, row->tts_values, nulls);
+}
+
+std::string RowEncoder::encode_key(const IndexRow& key) const {
+  return encode_values(key_slot_->tts_tupleDescriptor, key.values, key.nulls);
+}
+
+TupleTableSlot* RowEncoder::decode_columns(std::string_view bytes) {
+  return decode_values(bytes, row_slot_);
+}
+
+IndexRow RowEncoder::decode_key(int64_t locator, std::string_view bytes) {
+  decode_values(bytes, key_slot_);
+  return {locator, key_slot_->tts_values, key_slot_->tts_isnull};
+}
+
 int64_t visit_keys_in_worker(const KeyRequest& request,
                              absl::FunctionRef<void(const IndexRow&)> visit) {
-  dsm_segment* segment = call_postgres([] { return dsm_create(sizeof(SharedTask), 0); });
-  SharedTask& task = *new (dsm_segment_address(segment)) SharedTask{
-      {}, request.table->rd_id, request.index->rd_id, request.searched_key != nullptr, InvalidOid};
-  call_postgres([&] { SharedFileSetInit(&task.files, segment); });
-  TupleTableSlot* key = make_key_slot(request.index);
-  const int64_t row_count = write_input(task, request, key->tts_tupleDescriptor);
-
-  // After an error, the abort restores search_path.
-  const int settings_level = NewGUCNestLevel();
-  while (run_worker(dsm_segment_handle(segment), request.index),
-         task.shadowing_schema_oid != InvalidOid) {
-    remove_from_search_path(task.shadowing_schema_oid);
-  }
-  AtEOXact_GUC(false, settings_level);
-
-  RecordFile output(task, kOutputFileName, RecordFile::Mode::kRead);
-  while (output.read_row(key)) {
-    check_for_interrupts();
-    visit({output.get_locator(), key->tts_values, key->tts_isnull});
-  }
-  output.close_file();
-  call_postgres([&] { dsm_detach(segment); });
+  RowEncoder encoder(request.table, request.index);
+  Task task{request.table->rd_id, request.index->rd_id};
+  if (request.searched_key != nullptr)
+    task.searched_key = encoder.encode_key(*request.searched_key);
+  const CurrentRowsSnapshot snapshot;
+  int64_t row_count = 0;
+  const auto add_rows = [&](KeyWorker& worker) {
+    visit_current_rows(request.table, snapshot, [&](TupleTableSlot* row) {
+      ++row_count;
+      const int64_t locator = get_row_locator(row->tts_tid);
+      if (!request.is_skipped(locator)) worker.add_row({locator, encoder.encode_columns(row)});
+    });
+  };
+  KeyWorker::run_task(std::move(task), request.index, add_rows, [&](const EncodedRow& row) {
+    visit(encoder.decode_key(row.locator, row.key));
+  });
   return row_count;
+}
+
+void verify_keys_in_worker(Relation table, Relation index, const std::vector<EncodedRow>& rows) {
+  const auto add_rows = [&](KeyWorker& worker) {
+    for (const EncodedRow& row : rows) worker.add_row(row);
+  };
+  KeyWorker::run_task({table->rd_id, index->rd_id, true}, index, add_rows,
+                      [](const EncodedRow&) {});
 }
 
 }  // namespace mpp
 
-extern "C" PGDLLEXPORT void mpp_key_worker_main(dsm_segment* /*segment*/, shm_toc* contents) {
-  const auto* handle = static_cast<dsm_handle*>(shm_toc_lookup(contents, mpp::kTaskKey, false));
-  mpp::call_cpp([&] { mpp::run_task(*handle); });
+extern "C" PGDLLEXPORT void mpp_key_worker_main(dsm_segment* segment, shm_toc* contents) {
+  auto* channel =
+      static_cast<mpp::SharedChannel*>(shm_toc_lookup(contents, mpp::kChannelKey, false));
+  // It runs before PostgreSQL's handler, which detaches the segment.
+  before_shmem_exit(
+      [](int, Datum argument) {
+        mpp::as<mpp::SharedChannel>(DatumGetPointer(argument))->has_worker_exited = true;
+      },
+      PointerGetDatum(channel));
+  auto* request_queue = reinterpret_cast<shm_mq*>(channel->request_queue);
+  auto* reply_queue = reinterpret_cast<shm_mq*>(channel->reply_queue);
+  shm_mq_set_receiver(request_queue, MyProc);
+  shm_mq_set_sender(reply_queue, MyProc);
+  shm_mq_handle* requests = shm_mq_attach(request_queue, segment, nullptr);
+  shm_mq_handle* replies = shm_mq_attach(reply_queue, segment, nullptr);
+  mpp::call_cpp([&] { mpp::run_task(requests, replies); });
 }
