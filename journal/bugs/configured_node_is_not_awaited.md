@@ -13,7 +13,7 @@ took every such list for an outdated one.
 [The design entry](../joint-rollback.md#drained-and-added-nodes) has the case that remains.
 
 **Test.** `test_rolled_back_machine_awaits_a_formerly_drained_node` and `test_rolled_back_machine_awaits_a_formerly_removed_node` in
-`tests/transactions/test_rollback_beside_stopped_nodes.py`. Two tests there had required a start with such a file to serve, in a state that equals the one of
+`tests/transactions/test_rollback_beside_stopped_nodes.py`. Two tests there, and one of a restored cluster, had required a start with such a file to serve, in a state that equals the one of
 the loss. They now expect the wait, and that the corrected file and the outdated stored configuration both serve.
 
 **Cost.** A restart of the whole cluster with an outdated file, or with that of a failed growth, waits until the file is corrected or `--force` is given.

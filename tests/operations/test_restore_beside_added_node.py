@@ -51,6 +51,14 @@ def test_restored_cluster_serves_after_a_restart(tmp_path, is_added_node_running
         nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", is_added_node_running)
         for node in nodes:
             hosts.run("stop", node)
+        if not is_added_node_running:
+            # The file has that node in use, as it would after a growth that these disks lack.
+            start_nodes(hosts, nodes)
+            query = "SELECT 1 FROM mpp.nodes WHERE last_error LIKE '%(missing: data1)'"
+            wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.Error,))
+            for node in nodes:
+                node.kill()
+            hosts.set_data_nodes(1)
         results = run_on_hosts(hosts, "start", nodes)
         assert "old copy" not in results[0].stderr
         assert hosts.fetch_balance() == 7

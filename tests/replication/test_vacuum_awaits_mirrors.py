@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness import wait_until
 from harness.shards import list_segment_files, wait_for_balance
 
 # Fewer segments than a background merge needs, each too large for a replica's own small merges.
@@ -9,7 +10,7 @@ BATCH_COUNT, BATCH_ROW_COUNT = 3, 100_000
 
 
 def list_content_keys(node):
-    return sorted(path.name.partition(".")[0] for path in list_segment_files(node))
+    return {path.name.partition(".")[0] for path in list_segment_files(node)}
 
 
 @pytest.mark.parametrize("placement", ["mpp.distributed_by = 'id'", "mpp.replicated"])
@@ -23,6 +24,14 @@ def test_mirrors_have_the_merged_files_when_vacuum_returns(start_cluster, placem
                             FROM generate_series(1, {BATCH_ROW_COUNT}) id""")
     loaded_keys = list_content_keys(first_node)
     cluster.execute("VACUUM facts")
-    assert list_content_keys(first_node) == list_content_keys(second_node) != loaded_keys
+    keys_at_return = [list_content_keys(node) for node in cluster.data_nodes]
+
+    # The replaced files may be removed later.
+    def get_final_keys():
+        keys = list_content_keys(first_node)
+        return keys.isdisjoint(loaded_keys) and keys == list_content_keys(second_node) and keys
+
+    final_keys = wait_until(get_final_keys)
+    assert all(final_keys <= keys for keys in keys_at_return)
     first_node.kill()
     assert cluster.fetch_value("SELECT count(*) FROM facts") == BATCH_COUNT * BATCH_ROW_COUNT
