@@ -5,7 +5,7 @@ import pytest
 from test_upgrade import get_previous_bin_directory
 
 from harness import wait_until
-from harness.accounts import create_accounts
+from harness.accounts import create_accounts, run_in_background
 from harness.manual_hosts import ManualHosts
 from harness.paths import BIN_DIRECTORY
 
@@ -101,3 +101,22 @@ def test_repeated_attachment_updates_the_remaining_databases(hosts):
 
 def test_attachment_updates_the_databases_that_a_failed_start_has_left(hosts):
     check_attachment_after_failure(hosts, "start")
+
+
+def test_database_that_is_created_during_the_update_is_updated(hosts):
+    restart_server(hosts, hosts.standby, BIN_DIRECTORY)
+    hosts.wait_for_attachment()
+    hosts.coordinator.kill()
+    hosts.promote()
+    with hosts.connect(autocommit=False) as reader:
+        # Its lock blocks the update of postgres, which precedes that of template1.
+        reader.execute("TABLE mpp.tables")
+        attachment = run_in_background(hosts.run, "attach-standby", hosts.standby)
+        wait_until(lambda: hosts.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+        hosts.execute("CREATE DATABASE warehouse")
+        address = reader.info.dsn
+        reader.commit()
+    attachment.result()
+    query = "SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'"
+    with psycopg.connect(address, dbname="warehouse", password=hosts.password) as connection:
+        assert connection.execute(query).fetchall() == hosts.execute(query) != [("0.3.0",)]

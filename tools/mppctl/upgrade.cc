@@ -276,17 +276,15 @@ bool runs_other_release(const Server& server) {
 
 void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool may_skip,
                      const std::function<void(Connection&)>& visit) {
-  for (const auto& row :
-       connect_to_node(config, node)
-           .execute_statement(
-               "SELECT datname, datallowconn FROM pg_database WHERE datname <> "
-               "'template0' AND datconnlimit <> -2 ORDER BY datname <> 'postgres'")) {
+  std::set<std::string> visited_oids;
+  const auto visit_database = [&](const std::vector<std::string>& row) {
+    if (!visited_oids.insert(row[2]).second) return;
     if (may_skip && row[1] == "f") {
       fmt::print(stderr,
                  "Database \"{}\" allows no connections; once it does, run ALTER EXTENSION pg_mpp "
                  "UPDATE in it.\n",
                  row[0]);
-      continue;
+      return;
     }
     Connection connection =
         connect_to_node(config, node, ConnectOptions().timeout_seconds, row[0].c_str());
@@ -294,6 +292,16 @@ void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool m
              .execute_statement("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'")
              .empty())
       visit(connection);
+  };
+  // A client may copy a template that has not been visited yet. The connection to that template
+  // waits for the copy, so the next list has it.
+  for (size_t previous_count = SIZE_MAX;
+       std::exchange(previous_count, visited_oids.size()) != visited_oids.size();) {
+    const Rows rows = connect_to_node(config, node)
+                          .execute_statement(
+                              "SELECT datname, datallowconn, oid FROM pg_database WHERE datname <> "
+                              "'template0' AND datconnlimit <> -2 ORDER BY datname <> 'postgres'");
+    std::ranges::for_each(rows, visit_database);
   }
 }
 
