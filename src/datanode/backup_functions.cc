@@ -106,6 +106,7 @@ void finish_part(FunctionCallInfo call) {
   check_file_operation(descriptor >= 0, "open", directory);
   const absl::Cleanup close_directory = [&] { close(descriptor); };
   check_file_operation(syncfs(descriptor) == 0, "sync", directory);
+  hit_fault_point("backup_before_manifest");
   replace_file_durably(directory / kManifestFileName, get_text_argument(call, 1));
 }
 

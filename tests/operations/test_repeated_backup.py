@@ -3,8 +3,9 @@
 import pytest
 from test_backup import back_up, backup_root, create_amounts  # noqa: F401
 
-from harness import run_mppctl
+from harness import run_mppctl, wait_until
 from harness.accounts import run_in_background
+from harness.commands import spawn_mppctl
 
 
 def fail_last_step(cluster, backup):
@@ -50,3 +51,30 @@ def test_repeated_backup_fails_for_an_unreachable_part(start_cluster, backup_roo
     result = back_up(cluster, backup, "--on-nodes", check=False)
     assert result.returncode != 0
     assert 'the node of part "data2" has been removed' in result.stderr
+
+
+@pytest.mark.parametrize("node_count", [3, 2])
+def test_repeated_backup_reports_a_lost_file(start_cluster, backup_root, node_count):  # noqa: F811
+    cluster, backup = start_cluster(3), backup_root / "backup"
+    part_manifest = fail_last_step(cluster, backup)
+    cluster.resize(node_count)
+    path = next(part_manifest.parent.glob("*/*.segment"))
+    path.unlink()
+    result = back_up(cluster, backup, "--on-nodes", check=False)
+    assert result.returncode != 0
+    assert f'the backup is incomplete: file "{path}"' in result.stderr
+
+
+def test_repeated_backup_awaits_the_backend_of_a_killed_one(start_cluster, backup_root):  # noqa: F811
+    cluster, backup = start_cluster(1), backup_root / "backup"
+    node = cluster.data_nodes[0]
+    command = ("backup", "--dir", cluster.directory, "--to", backup, "--on-nodes")
+    node.arm_fault("backup_before_manifest", "pause")
+    with spawn_mppctl(*command):
+        node.wait_for_fault("backup_before_manifest")
+    with spawn_mppctl(*command) as repetition:
+        query = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+        wait_until(lambda: cluster.execute(query, node))
+        node.disarm_all_faults()
+        assert repetition.wait() == 0
+    assert (backup / "data0/manifest.json").read_text() == (backup / "manifest.json").read_text()

@@ -10,6 +10,7 @@
 
 #include "common/backup_and_standby.h"
 #include "common/serialization.h"
+#include "mppctl/backup_completion.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
 #include "mppctl/backup_sources.h"
@@ -27,8 +28,6 @@ namespace mppctl {
 namespace {
 
 constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
-// Marks the directory of an unfinished backup, and is locked while mppctl writes it.
-constexpr char kUnfinishedMarkerName[] = "unfinished_backup";
 constexpr int kMaxPauseAttemptCount = 3;
 // Commits resume by themselves if the backup or a node stalls.
 constexpr char kPauseStatement[] =
@@ -99,13 +98,6 @@ std::map<std::string, std::string> index_segment_paths(const Manifest& manifest)
   return paths;
 }
 
-// Returns the owner of `path` if this process is root.
-std::optional<Account> find_owner_account(const fs::path& path) {
-  struct stat status;
-  check_system_call(stat(path.c_str(), &status), "find", path);
-  return geteuid() == 0 ? std::optional(Account{status.st_uid, status.st_gid}) : std::nullopt;
-}
-
 // Writes one data node's part, on this machine or on the node's.
 struct PartWriter {
   Connection& open_connection(const ClusterConfig& config) {
@@ -114,17 +106,6 @@ struct PartWriter {
     } catch (const std::runtime_error& error) {
       throw PartError({node->name}, error.what());
     }
-  }
-
-  // The backend of a killed backup may still be writing the records of its older snapshot to
-  // `directory`. Ends that backend, and waits for its exit.
-  void lock_part_directory() {
-    const std::vector<std::string> key = {std::to_string(mpp::kFileRetentionLockKey), directory};
-    connection->fetch_bytes(
-        "SELECT count(pg_terminate_backend(pid)) FROM pg_locks WHERE locktype = 'advisory' "
-        "AND (classid, objid, objsubid) = ($1::oid, hashtext($2)::oid, 2)",
-        key);
-    connection->fetch_bytes("SELECT pg_advisory_lock($1::integer, hashtext($2))", key);
   }
 
   // Precondition: `connection` has the snapshot of the backup.
@@ -312,7 +293,7 @@ class Backup {
         throw_error("another node than \"{}\" answers at {}:{}", entry.name, entry.host,
                     entry.port);
       }
-      if (parts_[index].is_on_node) parts_[index].lock_part_directory();
+      if (parts_[index].is_on_node) lock_part_directory(node, parts_[index].directory);
       node.fetch_value(
           fmt::format("SELECT pg_advisory_lock_shared({})", mpp::kFileRetentionLockKey));
       node.execute_statement(
@@ -486,45 +467,6 @@ class Backup {
   uint64_t reused_bytes_ = 0;
 };
 
-// A resize may have removed the part's node since an earlier command wrote the part.
-void copy_manifest_to_part(const ClusterConfig& config, size_t data_index,
-                           const fs::path& part_directory, const std::string& text) {
-  if (const std::span<const NodeConfig> nodes = config.get_data_nodes();
-      data_index < nodes.size()) {
-    connect_to_node(config, nodes[data_index])
-        .fetch_bytes("SELECT mpp.finish_backup_part($1, $2)", {part_directory, text});
-    return;
-  }
-  // If the part is on another machine's disk, this machine has only an empty directory.
-  if (!fs::exists(part_directory / mpp::kRestoredRecordsFileName)) {
-    throw_error("the node of part \"{}\" has been removed from the cluster",
-                part_directory.filename().string());
-  }
-  write_file(part_directory / mpp::kManifestFileName, text, 0600,
-             find_owner_account(part_directory));
-}
-
-// The steps after the manifest, which a repeated command can take too.
-void finish_backup(const ClusterConfig& config, const Options& options,
-                   const fs::path& output_directory, const Manifest& manifest) {
-  const std::string text = read_file(output_directory / mpp::kManifestFileName).value();
-  try {
-    run_in_parallel(manifest.data_node_count, [&](size_t index) {
-      const std::string name = get_backup_node_name(index);
-      if ((manifest.are_parts_on_nodes || options.is_backup_on_nodes) && manifest.has_part(name))
-        copy_manifest_to_part(config, index, output_directory / name, text);
-    });
-  } catch (const std::runtime_error& error) {
-    throw_error(
-        "the backup is complete, but a part lacks its copy of {}: {}\nRepeat the command, or copy "
-        "that file into each part and remove \"{}\".",
-        mpp::kManifestFileName, error.what(), (output_directory / kUnfinishedMarkerName).string());
-  }
-  fs::remove(output_directory / kUnfinishedMarkerName);
-  fmt::print("The backup in \"{}\" is complete. It has the commits up to {}.\n",
-             output_directory.string(), manifest.consistent_at);
-}
-
 }  // namespace
 
 void back_up_cluster(const Options& options) {
@@ -555,7 +497,9 @@ void back_up_cluster(const Options& options) {
   if (fs::exists(output_directory / mpp::kManifestFileName)) {
     const FileDescriptor marker(marker_path, O_WRONLY);
     lock_marker(marker);
-    return finish_backup(config, options, output_directory, read_manifest(output_directory));
+    const Manifest manifest = read_manifest(output_directory);
+    return finish_backup(config, output_directory, manifest,
+                         manifest.are_parts_on_nodes || options.is_backup_on_nodes);
   }
   FailedSources failed_sources;
   std::optional<Backup> backup;
@@ -570,7 +514,8 @@ void back_up_cluster(const Options& options) {
   lock_marker(marker);
   while (true) {
     try {
-      return finish_backup(config, options, output_directory, backup->run(marker));
+      return finish_backup(config, output_directory, backup->run(marker),
+                           options.is_backup_on_nodes);
     } catch (const PartError& error) {
       if (config.mirror_count == 0 || !failed_sources.insert(error.source).second) throw;
       fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());
