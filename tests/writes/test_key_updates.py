@@ -125,3 +125,34 @@ def test_key_share_follows_an_own_move_to_another_partition(connect, connect_ref
     Oracle(connect(), connect_reference()).execute("UPDATE t SET code = 2")
     oracle.execute("UPDATE t SET region = 1")
     assert oracle.assert_same_error("FETCH ALL locked_rows") == "40001"
+
+
+@pytest.mark.parametrize("bulk_row_count", [-1, 0])
+@pytest.mark.parametrize(
+    "update",
+    [
+        f"{UPDATE} WHERE id = 1",
+        f"{UPDATE}, weight = weight + 0 WHERE id = 1",
+        f"{UPDATE}, weight = -weight WHERE id = 2",
+        "INSERT INTO t SELECT id FROM t ON CONFLICT (id) DO UPDATE SET amount = 1",
+        "INSERT INTO t SELECT id FROM t ON CONFLICT (id) DO UPDATE SET code = 'a'",
+    ],
+)
+def test_float_and_generated_keys(connect, connect_reference, update, bulk_row_count):
+    tables = """
+        CREATE TABLE t (
+            id int PRIMARY KEY, amount int, weight float8, code text,
+            folded_code text GENERATED ALWAYS AS (lower(code)) STORED,
+            UNIQUE (id, weight), UNIQUE (id, folded_code));
+        INSERT INTO t VALUES (1, 0, 'NaN', 'A'), (2, 0, 0, 'A')"""
+    steps = [
+        ("reader", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"),
+        ("writer", f"SET mpp.bulk_modification_rows = {bulk_row_count}; {update}"),
+        ("reader", "TABLE t FOR KEY SHARE"),
+        ("reader", "COMMIT"),
+    ]
+    actual, expected = (
+        run_interleaving(open_connection, tables, steps)[0]
+        for open_connection in (connect, connect_reference)
+    )
+    assert actual == expected

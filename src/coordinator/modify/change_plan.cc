@@ -81,7 +81,7 @@ ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const Ch
                       .locator_column = columns.locator,
                       .action_column = columns.action,
                       // ON CONFLICT chooses its lock before it knows the new values.
-                      .is_exclusive = layout.is_upsert && layout.assigned_key_columns != NIL,
+                      .is_exclusive = layout.is_upsert && layout.is_key_input_assigned,
                       .outcome_column = plan.add_column({TypeId::kInt32}),
                       .origin_column = plan.add_column({TypeId::kInt64}),
                       .reference_mask_column = plan.add_column({TypeId::kInt64})};

@@ -100,6 +100,9 @@ class ChangeQueryBuilder {
     for (int number = -1; (number = bms_next_member(key_columns_, number)) >= 0;) {
       if (!bms_is_member(number, changes_.assigned_columns)) continue;
       layout.assigned_key_columns = lappend_int(layout.assigned_key_columns, number);
+      layout.is_key_input_assigned |=
+          TupleDescAttr(RelationGetDescr(target_), number - 1)->attgenerated == '\0' ||
+          has_assigned_input(number);
     }
     if (has_action(RowAction::kUpdate) &&
         (layout.assigned_key_columns != NIL || is_partition_key_assigned_)) {
@@ -178,15 +181,19 @@ class ChangeQueryBuilder {
     return complete_row;
   }
 
-  // As in PostgreSQL, an update keeps a generated column unless it assigns one of its inputs. A row
-  // that moves to another partition counts as inserted.
-  Node* select_generated_value(int number, Node* computed_value) {
+  // Precondition: the attribute `number` is generated.
+  [[nodiscard]] bool has_assigned_input(int number) const {
     Bitmapset* inputs = nullptr;
     pull_varattnos(build_column_default(target_, number), 1, &inputs);
     const RTEPermissionInfo* permissions = getRTEPermissionInfo(
         statement_.rteperminfos, rt_fetch(statement_.resultRelation, statement_.rtable));
-    if (!has_action(RowAction::kUpdate) || is_partition_key_assigned_ ||
-        bms_overlap(inputs, permissions->updatedCols))
+    return bms_overlap(inputs, permissions->updatedCols);
+  }
+
+  // As in PostgreSQL, an update keeps a generated column unless it assigns one of its inputs. A row
+  // that moves to another partition counts as inserted.
+  Node* select_generated_value(int number, Node* computed_value) {
+    if (!has_action(RowAction::kUpdate) || is_partition_key_assigned_ || has_assigned_input(number))
       return guard_new_value(computed_value);
     if (!has_action(RowAction::kInsert)) return get_old_value(number);
     CaseExpr* choice = add_case_branch(nullptr, test_action(RowAction::kInsert), computed_value);
@@ -268,8 +275,9 @@ class ChangeQueryBuilder {
 
 List* ChangeLayout::encode_fields() const {
   List* fields = NIL;
-  for (const bool flag : {has_old_rows, has_new_rows, has_inserts, is_upsert,
-                          is_distribution_key_assigned, is_repeatable, checks_foreign_keys}) {
+  for (const bool flag :
+       {has_old_rows, has_new_rows, has_inserts, is_upsert, is_distribution_key_assigned,
+        is_repeatable, checks_foreign_keys, is_key_input_assigned}) {
     fields = lappend(fields, makeBoolean(flag));
   }
   return list_concat(fields,
@@ -285,8 +293,9 @@ ChangeLayout ChangeLayout::decode_fields(List* fields) {
           get_flag(4),
           get_flag(5),
           get_flag(6),
-          as<List>(list_nth(fields, 7)),
+          get_flag(7),
           as<List>(list_nth(fields, 8)),
+          as<List>(list_nth(fields, 9)),
           as<List>(llast(fields))};
 }
 

@@ -24,6 +24,8 @@ struct ChangeLayout {
   bool is_repeatable = false;
   // A new version may have a foreign key value that its old version did not have.
   bool checks_foreign_keys = false;
+  // The statement assigns a column of a unique key, or an input of a generated one.
+  bool is_key_input_assigned = false;
   // The attribute numbers in unique keys that an update may change.
   List* assigned_key_columns = NIL;
   // All attribute numbers in unique keys, if an update may change one or move a row to another

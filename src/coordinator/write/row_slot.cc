@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/value_identity.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -127,9 +128,9 @@ bool RowConverter::is_column_equal(size_t column_index, const Batch& batch, uint
                                    TupleTableSlot* slot) const {
   deform_slot(slot);
   const int attribute = attribute_indexes_[column_index];
-  return batch.columns[column_index].get_value(row_index) ==
-         converters_[column_index].to_value(slot->tts_values[attribute],
-                                            slot->tts_isnull[attribute]);
+  return are_values_identical(
+      batch.columns[column_index].get_value(row_index),
+      converters_[column_index].to_value(slot->tts_values[attribute], slot->tts_isnull[attribute]));
 }
 
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #include <deque>
 #include <map>
 
+#include "common/value_identity.h"
 #include "common/vector_builder.h"
 #include "execution/containers/batch_buffer.h"
 #include "execution/load/load_operators.h"
@@ -98,7 +99,7 @@ class ClaimTransform final : public Transform {
       const Vector& old_values = get_column(batch, column_pairs[index].first);
       const Vector& new_values = get_column(batch, column_pairs[index].second);
       for (uint32_t row = 0; row < batch.row_count; ++row) {
-        if (old_values.get_value(row) != new_values.get_value(row))
+        if (!are_values_identical(old_values.get_value(row), new_values.get_value(row)))
           masks[row] |= get_reference_bit(index);
       }
     }
