@@ -16,6 +16,7 @@ DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 # The optimizer would join a small table on the coordinator.
 LINK_COUNT = 200_000
 REPARTITIONING_QUERY = "SELECT count(*) FROM links a JOIN links b ON a.id = b.next_id"
+ROUTING_LOAD = "COPY loads FROM PROGRAM 'seq 900000'"
 PEER_TIMEOUT = 2
 DIRECTIONS = ["inbound", "outbound", "both"]
 # The addresses at which the coordinator and data1 reach data0.
@@ -29,6 +30,7 @@ def relayed_cluster(start_module_cluster):
         "CREATE TABLE links WITH (mpp.distributed_by = 'id') AS"
         f" SELECT id, id + 1 AS next_id FROM generate_series(0, {LINK_COUNT}) id"
     )
+    cluster.execute("CREATE TABLE loads (id int) WITH (mpp.distributed_by = 'id')")
     yield cluster, relays
     for relay in relays.values():
         relay.close()
@@ -85,13 +87,18 @@ def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
     assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
     assert find_nodes(explain(cluster.connect(), REPARTITIONING_QUERY), "Repartition")
     cut_link(relays["data1"], direction)
-    # The first query loses its connection, and the second one finds none.
+    # A load always needs the link. The first loses its connection, and the second finds none.
     for _ in range(2):
         with pytest.raises(psycopg.OperationalError, match="data[01]"):
-            cluster.execute(REPARTITIONING_QUERY)
+            cluster.execute(ROUTING_LOAD)
+    # The query runs on the coordinator once that has noticed the cut.
+    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
     cluster.execute(DEPOSIT)
     assert cluster.fetch_value(BALANCE) == 1
     relays["data1"].heal_partition()
+    wait_until(
+        lambda: cluster.execute(ROUTING_LOAD) == [], ignored_errors=(psycopg.OperationalError,)
+    )
     assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
 
 
