@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "postgres/custom_signals.h"
 #include "postgres/server.h"
 
 extern "C" {
@@ -15,10 +16,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// PostgreSQL does not use it. The startup process calls no hook during the delay.
-constexpr int kSuspensionSignal = SIGWINCH;
-
-// The next reload of the configuration restores the value.
+// The startup process calls no hook during the delay. The next reload of the configuration restores
+// the value.
 void handle_suspension_signal(int /*signal_number*/) {
   if (!AmStartupProcess()) return;
   recovery_min_apply_delay = 0;
@@ -27,7 +26,9 @@ void handle_suspension_signal(int /*signal_number*/) {
 
 }  // namespace
 
-void initialize_apply_delay_suspension() { pqsignal(kSuspensionSignal, handle_suspension_signal); }
+void initialize_apply_delay_suspension() {
+  pqsignal(kApplyDelaySuspensionSignal, handle_suspension_signal);
+}
 
 void set_apply_delay_suspension(bool is_suspended) {
   static pid_t suspended_pid = 0;
@@ -37,7 +38,7 @@ void set_apply_delay_suspension(bool is_suspended) {
     if (pid == 0) continue;
     if (is_suspended && process.wait_event_info == WAIT_EVENT_RECOVERY_APPLY_DELAY) {
       suspended_pid = pid;
-      kill(pid, kSuspensionSignal);
+      kill(pid, kApplyDelaySuspensionSignal);
     } else if (!is_suspended && pid == suspended_pid) {
       kill(pid, SIGHUP);
     }

@@ -8,6 +8,7 @@
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/held_snapshots.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "postgres/custom_signals.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -36,9 +37,6 @@ struct Slot {
   // Written by the dispatcher; see abandon_unlisted_snapshots().
   std::atomic<LocalTransactionId> abandoned_transaction_id;
 };
-
-// No process of PostgreSQL uses this signal, so all inherit the postmaster's handler.
-constexpr int kRegistrationSignal = SIGWINCH;
 
 char* slots;
 
@@ -206,7 +204,7 @@ void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_id
 void request_snapshot_registration(int process_number) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   const int pid = process->pid;
-  if (pid != 0) kill(pid, kRegistrationSignal);
+  if (pid != 0) kill(pid, kSnapshotRegistrationSignal);
 }
 
 void abandon_unlisted_snapshots(int process_number) {
@@ -224,7 +222,7 @@ void initialize_snapshot_registry() {
       [](void* memory) { slots = static_cast<char*>(memory); });
   initialize_held_snapshots();
   install_plpgsql_plugin();
-  pqsignal(kRegistrationSignal, handle_registration_signal);
+  pqsignal(kSnapshotRegistrationSignal, handle_registration_signal);
 }
 
 }  // namespace mpp
