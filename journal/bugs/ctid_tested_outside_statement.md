@@ -16,5 +16,6 @@
 - **Remains:** [A heap's offsets](ctid_offsets_of_heap.md).
 - **Test:** `tests/queries/test_ctids.py`, where the forms that were refused now return all rows, `test_random_ctid_ranges.py` and `test_ctid_bound_in_function_over_view.py`.
 - **Cost:** The upgrade changes every ctid. `pg_relation_size` exceeds the bytes of a table that has under 2 to 4 bytes for each row version that it has ever had.
+  A split keeps the row ids, and the independent test measured 3.5 bytes on one node and 28 after growing to eight.
   A shard with an id above 1,023 has ctids that are valid in all sessions for 2^30 to 2^32 row ids instead of 2^33. The size omits
   the ctids on a data node that still runs 0.3.0, which the documented order of an upgrade rules out.

@@ -33,6 +33,14 @@ TEST(LocatorDictionaryTest, CodeOfSmallRowIdIsValidInEveryDictionary) {
   EXPECT_EQ(get_locator_row_id(LocatorDictionary().decode_locator(foreign_code)), kInvalidRowId);
 }
 
+TEST(LocatorDictionaryTest, CodesAreValidInEveryDictionaryUpToTheDocumentedRowIds) {
+  for (ShardId shard_id = 0; shard_id <= kReplicatedShardId; ++shard_id) {
+    const int64_t locator = make_row_locator(shard_id, RowId{1} << (shard_id < 1024 ? 33 : 30));
+    EXPECT_EQ(LocatorDictionary().decode_locator(LocatorDictionary().encode_locator(locator)),
+              locator);
+  }
+}
+
 TEST(LocatorDictionaryTest, BlocksAreDenseForEveryShardCount) {
   constexpr int64_t kRowCount = 1'000'000;
   for (ShardId shard_id = 3; shard_id < kReplicatedShardId; ++shard_id) {

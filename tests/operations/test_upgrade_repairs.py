@@ -38,6 +38,19 @@ def test_documented_query_finds_duplicate_keys(upgraded):
     assert upgraded.fetch_value("SELECT count(*) FROM events") == 130
 
 
+def test_relpages_covers_the_new_ctids(upgraded):
+    start_previous_release(upgraded, release=RELEASE)
+    upgraded.execute("""CREATE TABLE events AS SELECT generate_series(1, 100000) AS id;
+        CREATE TABLE "Copied" WITH (mpp.replicated) AS TABLE events""")
+    upgraded.execute("ANALYZE")
+    run_previous_mppctl(upgraded, "stop", release=RELEASE)
+    upgraded.start()
+    for table in ("events", "Copied"):
+        query = f"""SELECT count(*) FROM "{table}" WHERE ctid <
+            (SELECT format('(%s,0)', relpages)::tid FROM pg_class WHERE relname = '{table}')"""
+        assert upgraded.fetch_value(query) == 100000
+
+
 def check_source_outlives_its_clone(cluster, expected_totals):
     cluster.execute("DROP TABLE scratch")
     cluster.execute("VACUUM")

@@ -241,6 +241,24 @@ def test_constant_ctids_are_checked_once(events):
     assert "check_ctid_bound" not in str(plan.fetchall())
 
 
+@pytest.mark.parametrize("condition", ["true", "id > 0"])
+def test_heap_offset_is_accepted_for_a_union_with_a_heap_table(oracle, condition):
+    oracle.execute(
+        f"""CREATE TABLE events AS SELECT generate_series(1, 300) AS id;
+        CREATE TABLE pages USING heap AS SELECT NULL::int AS id FROM events;
+        CREATE VIEW addresses AS SELECT ctid AS address FROM pages
+            UNION ALL SELECT ctid FROM events WHERE {condition}"""
+    )
+    assert oracle.assert_same_result("SELECT 1 FROM addresses WHERE address = '(0,291)'")
+
+
+def test_ranges_have_all_rows_of_a_table_with_more_blocks_than_bytes(connection):
+    connection.execute(f"CREATE TABLE events AS SELECT generate_series(1, {ROW_COUNT}) AS id")
+    end = count_blocks(connection)
+    assert connection.execute("SELECT pg_table_size('events') / 8192").fetchone()[0] < end
+    assert connection.execute(f"SELECT FROM events WHERE ctid < '({end},0)'").rowcount == ROW_COUNT
+
+
 @pytest.mark.parametrize("is_same_session", [True, False])
 def test_last_range_has_the_old_rows_after_the_table_has_grown(events, connect, is_same_session):
     end = count_blocks(events)

@@ -81,6 +81,27 @@ constexpr char kSequenceRepairStatement[] = R"(
     END LOOP;
   END $$)";
 
+// In releases up to 0.3.0, relpages did not cover the ctids.
+constexpr char kPageCountRepairStatement[] = R"(
+  DO $$
+  DECLARE
+    class record;
+    page_count integer;
+  BEGIN
+    FOR class IN
+      SELECT pg_class.oid, nspname::text, relname::text, relpages FROM pg_class
+      JOIN pg_am ON pg_am.oid = relam JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE amname = 'mpp' AND relpages > 0 AND relpersistence <> 't'
+    LOOP
+      page_count := least(coalesce(mpp.pg_relation_size(class.oid), 0) / 8192, 2147483647);
+      CONTINUE WHEN page_count <= class.relpages;
+      PERFORM pg_restore_relation_stats('schemaname', class.nspname, 'relname', class.relname,
+                                        'relpages', page_count);
+      COMMIT;
+    END LOOP;
+  END $$)";
+constexpr std::chrono::seconds kPageCountRepairTimeout{15};
+
 bool is_repairable_by_waiting(std::string_view message) {
   return !absl::StrContains(message, kPermanentConversionFailure);
 }
@@ -124,6 +145,17 @@ void update_extension(Connection& connection, Clock::time_point deadline,
     execute_until_deadline(connection, repair_statement, deadline);
   } catch (const std::runtime_error& error) {
     throw_error("could not update the extension {}: {}", context, error.what());
+  }
+}
+
+// A table that is locked or unavailable must not fail the start because of its statistics.
+void repair_page_counts(Connection& connection) {
+  try {
+    update_extension(connection, Clock::now() + kPageCountRepairTimeout, kPageCountRepairStatement);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr,
+               "Warning: run ANALYZE before a client reads ctid blocks up to relpages: {}\n",
+               error.what());
   }
 }
 
@@ -382,6 +414,7 @@ void make_referenced_tables_logged(const ClusterConfig& config, const Server& se
     try {
       update_extension(connection, Clock::now() + options.get_timeout(),
                        "SELECT mpp.make_referenced_tables_logged()");
+      repair_page_counts(connection);
     } catch (const std::runtime_error& error) {
       // The cause cannot be removed from a backup. The referencing table refuses writes meanwhile.
       if (!options.is_restoring) throw;

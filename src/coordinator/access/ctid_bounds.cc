@@ -12,7 +12,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The rows in a heap's block if each has a value. A lower offset may be that of a heap's row.
+// The rows in a heap's block if each has a value. A lower offset is unlikely to end a block.
 constexpr OffsetNumber kMaxHeapRowOffset =
     (BLCKSZ - SizeOfPageHeaderData) / (MAXALIGN(SizeofHeapTupleHeader + 2) + sizeof(ItemIdData));
 

@@ -8,6 +8,7 @@
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/locator_stability.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/view_rows.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "postgres/postgres_objects.h"
@@ -87,6 +88,22 @@ void write_storage_usage(RowWriter write_row, Oid relation_oid) {
   }
 }
 
+// The scans under mpp.read_as_of may read a retired storage. Returns 0 if they do not.
+uint64_t count_past_blocks(Relation relation) {
+  std::shared_ptr<const TableDescriptor> table;
+  try {
+    table = describe_visible_table(relation, nullptr);
+  } catch (const Error& error) {
+    // Those rows cannot be read, but the table has a size.
+    if (dynamic_cast<const PostgresError*>(&error) != nullptr ||
+        error.get_info().sqlstate != sqlstate::kObjectNotInPrerequisiteState)
+      throw;
+    return 0;
+  }
+  if (table == describe_table(relation)) return 0;
+  return measure_table(*table, ReplicaSelection::kOnePerShard).ctid_block_count;
+}
+
 // Returns -1 if the relation is not a distributed table.
 int64 measure_bytes(Oid relation_oid, bool is_main_fork) {
   Relation relation =
@@ -98,7 +115,9 @@ int64 measure_bytes(Oid relation_oid, bool is_main_fork) {
     if (is_main_fork) {
       // A later split would move rows beyond this size.
       note_locator_reads({&table->schema.storage_id, 1}, {}, *get_shard_map());
-      const TableSize size = measure_main_fork(relation, select_replicas(*table));
+      TableSize size = measure_main_fork(relation, select_replicas(*table));
+      if (is_reading_past())
+        size.ctid_block_count = std::max(size.ctid_block_count, count_past_blocks(relation));
       byte_count = static_cast<int64>(std::max(size.byte_count, size.ctid_block_count * BLCKSZ));
     } else {
       byte_count = static_cast<int64>(measure_table(relation, select_replicas(*table)).byte_count);

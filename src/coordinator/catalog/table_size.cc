@@ -66,8 +66,12 @@ std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table
 }
 
 TableSize measure_table(Relation relation, ReplicaSelection selection) {
+  return measure_table(*describe_table(relation), selection);
+}
+
+TableSize measure_table(const TableDescriptor& table, ReplicaSelection selection) {
   TableSize total;
-  for (const auto& [node_index, size] : measure_node_sizes(*describe_table(relation), selection)) {
+  for (const auto& [node_index, size] : measure_node_sizes(table, selection)) {
     total.row_count += size.row_count;
     total.byte_count += size.byte_count;
     for (const int64_t locator : size.max_locators) {

@@ -35,6 +35,7 @@ std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table
                                                     ReplicaSelection selection);
 TableSize measure_table(Relation relation,
                         ReplicaSelection selection = ReplicaSelection::kOnePerShard);
+TableSize measure_table(const TableDescriptor& table, ReplicaSelection selection);
 // Returns this transaction's inserted less its deleted rows, which measure_table() omits. The
 // result is an estimate from the cumulative statistics, and 0 without track_counts.
 int64_t count_uncommitted_rows(Relation relation);

@@ -1,13 +1,16 @@
 #include "coordinator/query/planning/ctid_conditions.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/query/planning/repeated_functions.h"
 
 extern "C" {
 #include "access/sysattr.h"
+#include "catalog/pg_class.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_operator_d.h"
 #include "catalog/pg_proc.h"
@@ -16,6 +19,8 @@ extern "C" {
 #include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
@@ -38,19 +43,51 @@ bool is_ctid_column(Node* node) {
   return IsA(node, Var) && as<Var>(node)->varattno == SelfItemPointerAttributeNumber;
 }
 
-bool is_distributed_ctid(Node* node, const QueryLevels& levels) {
-  if (!is_ctid_column(node)) return false;
-  const Var& column = *as<Var>(node);
-  if (column.varlevelsup >= levels.size() || IS_SPECIAL_VARNO(column.varno)) return false;
-  const RangeTblEntry* entry = rt_fetch(column.varno, levels.rbegin()[column.varlevelsup]->rtable);
-  if (entry->rtekind != RTE_RELATION) return false;
-  if (!entry->inh) return may_be_distributed(entry->relid, false);
-  foreach_oid(member_oid,
-              call_postgres([&] { return find_all_inheritors(entry->relid, NoLock, nullptr); })) {
-    if (may_be_distributed(member_oid, false)) return true;
+// The kinds of tables whose ctids a query or column has.
+struct CtidSources {
+  bool has_distributed = false;
+  bool has_heap = false;
+
+  void add_column(Node* node, const QueryLevels& levels) {
+    if (!is_ctid_column(node)) return;
+    const Var& column = *as<Var>(node);
+    if (column.varlevelsup >= levels.size() || IS_SPECIAL_VARNO(column.varno)) return;
+    const RangeTblEntry* entry =
+        rt_fetch(column.varno, levels.rbegin()[column.varlevelsup]->rtable);
+    if (entry->rtekind != RTE_RELATION) return;
+    const List* member_oids = call_postgres([&] {
+      return entry->inh ? find_all_inheritors(entry->relid, NoLock, nullptr)
+                        : lappend_oid(NIL, entry->relid);
+    });
+    foreach_oid(member_oid, member_oids) {
+      if (call_postgres([&] { return get_rel_relkind(member_oid); }) != RELKIND_PARTITIONED_TABLE)
+        (may_be_distributed(member_oid, false) ? has_distributed : has_heap) = true;
+    }
   }
-  return false;
-}
+
+  // `function_oids` are the functions whose bodies enclose `query`.
+  void add_query(Query* query, std::vector<Oid> function_oids = {}) {
+    // The planner adds such a column for each row lock.
+    const void* hidden_column = nullptr;
+    visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
+      if (IsA(node, TargetEntry) && as<TargetEntry>(node)->resjunk)
+        hidden_column = as<TargetEntry>(node)->expr;
+      if (node != hidden_column) add_column(node, levels);
+      if (IsA(node, RangeTblEntry) && as<RangeTblEntry>(node)->rtekind == RTE_FUNCTION)
+        add_function(*as<RangeTblEntry>(node), function_oids);
+    });
+  }
+
+  void add_function(const RangeTblEntry& entry, std::vector<Oid> function_oids) {
+    if (entry.functions == NIL) return;
+    auto* call = as<FuncExpr>(linitial_node(RangeTblFunction, entry.functions)->funcexpr);
+    if (!IsA(call, FuncExpr) || !call->funcretset || call->funcid < FirstNormalObjectId ||
+        std::ranges::count(function_oids, call->funcid) > 0)
+      return;
+    function_oids.push_back(call->funcid);
+    if (Query* body = find_inlined_body(&entry, *call)) add_query(body, function_oids);
+  }
+};
 
 // Returns whether `operand` may have tids that the client has made up.
 bool may_construct_tid(Node* operand) {
@@ -83,53 +120,73 @@ void add_check(ListCell* cell) {
   });
 }
 
-// The ctid of a row passes the check, so an operand's origin need not be known.
-void guard_comparison(Oid operator_oid, ListCell* left, ListCell* right,
-                      const QueryLevels& levels) {
+// The second parameter is the other operand, or null for the argument of unnest().
+using OperandVisitor = absl::FunctionRef<void(ListCell*, Node*, bool is_ordering)>;
+
+void visit_comparison(Oid operator_oid, ListCell* left, ListCell* right, OperandVisitor visit) {
   const bool is_ordering = operator_oid == TIDLessOperator || operator_oid == TIDLessEqOperator ||
                            operator_oid == TIDGreaterOperator ||
                            operator_oid == TIDGreaterEqOperator;
   if (!is_ordering && operator_oid != TIDEqualOperator) return;
-  for (const auto& [cell, other_cell] : {std::pair(left, right), std::pair(right, left)}) {
-    Node* operand = as_node(lfirst(cell));
-    Node* other = as_node(lfirst(other_cell));
-    if (is_ctid_column(operand)) continue;
-    if (is_ctid_column(other)
-            ? is_distributed_ctid(other, levels) && (is_ordering || may_construct_tid(operand))
-            : is_ordering)
-      add_check(cell);
-  }
+  visit(left, as_node(lfirst(right)), is_ordering);
+  visit(right, as_node(lfirst(left)), is_ordering);
 }
 
-void guard_node(Node* node, const QueryLevels& levels) {
-  const auto guard_arguments = [&](const auto* comparison) {
+// Visits the tids that `node` compares or lists.
+void visit_operands(Node* node, OperandVisitor visit) {
+  const auto visit_arguments = [&](const auto* comparison) {
     if (list_length(comparison->args) != 2) return;
-    guard_comparison(comparison->opno, list_nth_cell(comparison->args, 0),
-                     list_nth_cell(comparison->args, 1), levels);
+    visit_comparison(comparison->opno, list_nth_cell(comparison->args, 0),
+                     list_nth_cell(comparison->args, 1), visit);
   };
-  if (IsA(node, OpExpr)) guard_arguments(as<OpExpr>(node));
-  if (IsA(node, ScalarArrayOpExpr)) guard_arguments(as<ScalarArrayOpExpr>(node));
+  if (IsA(node, OpExpr)) visit_arguments(as<OpExpr>(node));
+  if (IsA(node, ScalarArrayOpExpr)) visit_arguments(as<ScalarArrayOpExpr>(node));
+  if (const auto* call = as<FuncExpr>(node);
+      IsA(node, FuncExpr) && call->funcid == F_UNNEST_ANYARRAY && call->funcresulttype == TIDOID)
+    visit(list_head(call->args), nullptr, false);
   if (!IsA(node, RowCompareExpr)) return;
   const auto& rows = *as<RowCompareExpr>(node);
   for (int index = 0; index < list_length(rows.opnos); ++index) {
-    guard_comparison(list_nth_oid(rows.opnos, index), list_nth_cell(rows.largs, index),
-                     list_nth_cell(rows.rargs, index), levels);
+    visit_comparison(list_nth_oid(rows.opnos, index), list_nth_cell(rows.largs, index),
+                     list_nth_cell(rows.rargs, index), visit);
   }
+}
+
+bool has_tid_operand(Query* query) {
+  return has_descendant(query, [](Node* node, Index) {
+    bool has_operand = false;
+    visit_operands(node, [&](ListCell*, Node*, bool) { has_operand = true; });
+    return has_operand;
+  });
+}
+
+// The ctid of a distributed table's row passes the check, so an operand's origin need not be known.
+// That of a heap's row may not pass.
+void add_checks(Query* query, const CtidSources& sources) {
+  if (!sources.has_distributed) return;
+  visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
+    visit_operands(node, [&](ListCell* cell, Node* other, bool is_ordering) {
+      Node* operand = as_node(lfirst(cell));
+      if (is_ctid_column(operand)) return;
+      if (!sources.has_heap) {
+        if (is_ordering || may_construct_tid(operand)) add_check(cell);
+      } else if (other != nullptr && may_construct_tid(operand)) {
+        CtidSources column;
+        column.add_column(other, levels);
+        if (column.has_distributed && !column.has_heap) add_check(cell);
+      }
+    });
+  });
 }
 
 }  // namespace
 
 void guard_ctid_conditions(Query* query) {
   call_cpp([&] {
-    bool reads_ctid = false;
-    // The planner adds such a column for each row lock.
-    const void* hidden_column = nullptr;
-    visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
-      if (IsA(node, TargetEntry) && as<TargetEntry>(node)->resjunk)
-        hidden_column = as<TargetEntry>(node)->expr;
-      reads_ctid = reads_ctid || (node != hidden_column && is_distributed_ctid(node, levels));
-    });
-    if (reads_ctid) visit_with_levels(query, guard_node);
+    if (!has_tid_operand(query)) return;
+    CtidSources sources;
+    sources.add_query(query);
+    add_checks(query, sources);
   });
 }
 
@@ -137,8 +194,20 @@ void guard_inlined_ctid_conditions(PlannerInfo* root, const RelOptInfo& table) {
   // The members of a parent table or a union are added later.
   if (table.reloptkind != RELOPT_BASEREL) return;
   const RangeTblEntry* entry = planner_rt_fetch(table.relid, root);
-  if (call_cpp([&] { return may_be_distributed(entry->relid, entry->inh); }))
-    guard_ctid_conditions(root->parse);
+  call_cpp([&] {
+    if (!may_be_distributed(entry->relid, entry->inh) || !has_tid_operand(root->parse)) return;
+    // A condition on a union of both kinds of tables is pushed into each branch.
+    for (const PlannerInfo* level = root; level->parent_root != nullptr;
+         level = level->parent_root) {
+      if (level->parent_root->append_rel_list != NIL ||
+          level->parent_root->parse->setOperations != nullptr)
+        return;
+    }
+    CtidSources sources;
+    sources.add_query(root->parse);
+    sources.has_heap |= root->append_rel_list != NIL;
+    add_checks(root->parse, sources);
+  });
 }
 
 }  // namespace mpp

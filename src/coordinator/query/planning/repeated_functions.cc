@@ -83,22 +83,6 @@ bool has_parameter(List* arguments) {
   });
 }
 
-// Returns null unless PostgreSQL would inline `call`, the function of `entry`.
-Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call) {
-  if (!call_postgres([&] { return is_stable_sql_function(call.funcid); })) return nullptr;
-  Query* body = nullptr;
-  ignore_evaluation_error([&] {
-    body = call_postgres([&] {
-      PlannerGlobal global{.type = T_PlannerGlobal};
-      PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
-      RangeTblEntry* copy = copy_node(entry);
-      copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
-      return inline_set_returning_function(&root, copy);
-    });
-  });
-  return body;
-}
-
 struct RepeatedFunctions {
   List* oids = NIL;
   // A plan for the values of the parameters may find that the calls differ.
@@ -185,6 +169,21 @@ class CallSearch {
 };
 
 }  // namespace
+
+Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call) {
+  if (!call_postgres([&] { return is_stable_sql_function(call.funcid); })) return nullptr;
+  Query* body = nullptr;
+  ignore_evaluation_error([&] {
+    body = call_postgres([&] {
+      PlannerGlobal global{.type = T_PlannerGlobal};
+      PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
+      RangeTblEntry* copy = copy_node(entry);
+      copy->functions = as<List>(eval_const_expressions(&root, as_node(copy->functions)));
+      return inline_set_returning_function(&root, copy);
+    });
+  });
+  return body;
+}
 
 PlannedStmt* plan_with_repeated_functions(Query* statement,
                                           absl::FunctionRef<PlannedStmt*()> plan) {

@@ -21,4 +21,8 @@ PlannedStmt* plan_with_repeated_functions(Query* statement, absl::FunctionRef<Pl
 
 bool is_repeated_function(Oid function_oid);
 
+// Returns null unless PostgreSQL would inline `call`, the function of `entry`. Throws
+// PostgresError.
+Query* find_inlined_body(const RangeTblEntry* entry, const FuncExpr& call);
+
 }  // namespace mpp
