@@ -143,7 +143,23 @@ def copy_shards(cluster):
     cluster.resize(1)
 
 
-@pytest.mark.parametrize(("node_count", "fault"), [(1, restart_node), (3, copy_shards)])
+def split_shards(cluster):
+    cluster.resize(3)
+
+
+DELETED_ROW_AFTER_SPLIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a deleted row gives 40001 after a split"
+)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "fault"),
+    [
+        (1, restart_node),
+        (3, copy_shards),
+        pytest.param(1, split_shards, marks=DELETED_ROW_AFTER_SPLIT),
+    ],
+)
 def test_locks_after_a_change_of_the_replicas(start_cluster, node_count, fault):
     cluster = start_cluster(node_count)
     cluster.execute("CREATE SCHEMA reference")
