@@ -67,6 +67,12 @@ bool is_widening_cast(const Expression& value) {
 
 bool has_fixed_scale(const Expression& value) { return find_fixed_scale(value).has_value(); }
 
+bool has_small_fixed_scale(const Expression& value) {
+  constexpr int64_t kMaxDeclaredScale = 1000;
+  const std::optional<int64_t> scale = find_fixed_scale(value);
+  return scale && *scale <= kMaxDeclaredScale;
+}
+
 bool are_equal_values_identical(const Expression& value) {
   return !has_distinguishable_equals(value.type) || has_fixed_scale(value) ||
          is_call(value, {"extract_date", "extract_timestamp", "timestamp_part"});

@@ -16,6 +16,9 @@ bool is_widening_cast(const Expression& value);
 // Returns whether each result is NULL, NaN or a finite number, and all numbers have one scale.
 // Otherwise the scale of a deleted value would remain in a sum: 1.5 + 2.000 - 2.000 is 1.500.
 bool has_fixed_scale(const Expression& value);
+// Returns whether it also has at most 1,000 decimal places, the limit of numeric(p, s). PostgreSQL
+// rounds only products with far more.
+bool has_small_fixed_scale(const Expression& value);
 
 // Returns whether any two equal results of `value` are identical.
 bool are_equal_values_identical(const Expression& value);

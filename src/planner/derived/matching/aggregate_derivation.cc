@@ -200,7 +200,8 @@ class AggregateDerivation {
     if (auto term = multiply_term(derive_row_count(filters), value)) return term;
     if (is_widening_cast(value)) return derive_sum(value.arguments[0], filters);
     if (is_call(value, {"numeric_add", "numeric_sub"})) return derive_addition(value, filters);
-    if (!is_call(value, {"numeric_mul"})) return std::nullopt;
+    // A factor cannot be moved out of a sum of rounded products.
+    if (!is_call(value, {"numeric_mul"}) || !has_small_fixed_scale(value)) return std::nullopt;
     for (const size_t side : {0, 1}) {
       auto term =
           multiply_term(derive_sum(value.arguments[side], filters), value.arguments[1 - side]);
