@@ -16,13 +16,17 @@
   of all remaining candidates, or all rows if none remains, except those of which a sibling has that version or a later one. The real division is never refuted, so
   no row is lost, and the exclusion prevents duplicates.
   - Two lost parts could take the same row, so they are recovered in turn, after any sibling that has a source of its own.
-  - A sibling with an accepted loss may have assigned the row ids again. Its rows refute nothing, and exclude only rows with equal values.
+  - A sibling that was recovered without a source or from an unsplit disk may have assigned the row ids again. Its rows refute nothing, and exclude only rows
+    with equal values. The first version treated every sibling with an accepted loss so, and the independent test of it got 765 duplicates among 20,000 updated
+    rows. The layout now lists the losses after which a shard continued with its own replica (`continued_fences`).
   - A split by origin can leave all rows of a small table in the lost part, and then no segment shows that the table is round-robin.
     `mppctl` therefore lists the round-robin tables with a dropped column, and the layout keeps that list. If no segment names the former
     distribution columns, the real division is no candidate, and a refutation counts only with 32 runs of origins for each part.
   - Rejected: exclusion alone, which would bring back every row that a sibling has deleted, also in tables whose division is certain.
 - **What remains undecidable:** A row that no sibling has, and that only some remaining candidates give to the part, was either lost or
-  deleted. It is kept, and the command announces that deleted rows may return. `--force` is needed only if a database cannot be listed.
+  deleted. It is kept, and the command announces that deleted rows may return. Likewise, an updated row of a sibling that
+  may have assigned its origin again is either a later version of the disk's row or another row. Both are kept, as announced;
+  that follows from the rule, and has no test. `--force` is needed only if a database cannot be listed.
 - **A gap in the first fix:** A disk on which `VACUUM` had cleared the distribution columns could not repeat a split by hash, which other
   replicas had made, and the guard no longer applied. The segments still store the dropped column, so the record now also has the columns of
   each hashed table.

@@ -121,7 +121,8 @@ struct SplitReplica {
 struct SiblingReplica {
   NodeIndex node_index = 0;
   ShardReplica replica;
-  // False after an accepted data loss, since which its row ids may name other rows.
+  // False if an accepted data loss has emptied it or divided it anew, so that the source's row ids
+  // may name other rows.
   bool has_same_history = false;
 };
 

@@ -209,6 +209,21 @@ def test_unrecorded_split_keeps_small_tables_and_the_changes_of_other_shards(sta
     assert 0 < returned_count < 1.15 * reverted_count
 
 
+def test_rows_that_a_recovered_sibling_has_updated_occur_once(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    disks = copy_disks(cluster)
+    resize_and_upgrade(cluster)
+    added_node = cluster.data_nodes[2]
+    return_with_old_disk(cluster, added_node, added_node.copy_disk())
+    accept_data_loss(cluster)
+    cluster.execute("UPDATE notes SET id = id")
+    cluster.execute("DELETE FROM facts WHERE amount = 0")
+    return_with_unsplit_disk(cluster, disks)
+    repeat_acceptance(cluster)
+    assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
 def test_dropped_column_needs_no_force_without_a_split(cluster):
     cluster.execute("ALTER TABLE notes DROP COLUMN key")
     node = cluster.data_nodes[0]

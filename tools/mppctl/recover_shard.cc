@@ -282,8 +282,9 @@ void recover_shards(const Options& options) {
   if (may_repeat_splits) {
     fmt::print(
         "If an old disk is from before a resize by release 0.3.0 or earlier, rows that were "
-        "deleted "
-        "from a round-robin table since then may also return from other shards.\n");
+        "deleted from a round-robin table since then may also return from other shards. So may the "
+        "old versions of updated rows, from a shard that an earlier recovery has emptied or taken "
+        "from such a disk.\n");
   }
   std::fflush(stdout);
   for (const LostShard& plan : plans) check_acceptance(plan, options);

@@ -37,6 +37,17 @@ struct SplitRecord {
   bool operator==(const SplitRecord&) const = default;
 };
 
+// An accepted loss from which a shard has continued with one of its own replicas. That replica
+// assigns none of the row ids from before the shard's split again.
+struct ContinuedFence {
+  // The shard's min_replica_id.
+  ReplicaId fence_id = 0;
+  // The result of find_row_id_fence() before that loss.
+  ReplicaId row_id_fence_id = 0;
+
+  bool operator==(const ContinuedFence&) const = default;
+};
+
 // What the coordinator stores about the nodes and shards. Its serialization is part of the on-disk
 // format.
 struct ClusterLayout {
@@ -62,6 +73,8 @@ struct ClusterLayout {
   // The round-robin tables that had a dropped column when a data loss was accepted. A split without
   // a record may have divided them by hash or by origin. Ascending.
   std::vector<StorageId> ambiguous_storage_ids;
+  // Only for the shards that descend from a split without a record.
+  std::vector<ContinuedFence> continued_fences;
 
   bool operator==(const ClusterLayout&) const = default;
 };

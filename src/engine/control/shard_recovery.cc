@@ -100,7 +100,7 @@ std::optional<std::vector<SiblingReplica>> ShardRecovery::list_siblings(
       continue;
     if (jobs_.has_job(JobKind::kRecovery, other.id)) return std::nullopt;
     if (std::optional<SiblingReplica> sibling = find_readable_replica(other)) {
-      sibling->has_same_history = other.min_replica_id <= source_replica.replica_id;
+      sibling->has_same_history = find_row_id_fence(layout, other) <= source_replica.replica_id;
       siblings.push_back(*sibling);
       continue;
     }
@@ -223,6 +223,12 @@ void ShardRecovery::start_recovery(const Shard& shard, const LostShard& plan) {
     request.siblings = std::move(*siblings);
     request.ambiguous_storage_ids = layout.ambiguous_storage_ids;
   }
+  // The job starts only once this change is published.
+  if (!has_replica) {
+    std::erase_if(editor_.edit_layout().continued_fences, [&](const ContinuedFence& fence) {
+      return fence.fence_id == shard.min_replica_id;
+    });
+  }
   jobs_.start_job({.kind = JobKind::kRecovery,
                    .shard_id = shard.id,
                    .node_index = plan.node_index,
@@ -243,7 +249,14 @@ void ShardRecovery::accept_data_loss(const Shard& shard, const LostShard& plan) 
         "fencing the replicas of {}, because a data loss was accepted; it continues on data node "
         "\"{}\"",
         describe_shard(plan.shard_id), options_.nodes[plan.node_index].name));
+    const ReplicaId row_id_fence_id = find_row_id_fence(editor_.get_next(), shard);
     editor_.fence_shard(plan.shard_id, plan.node_index);
+    // start_recovery() removes this entry if the node lacks a replica of the shard itself.
+    if (plan.has_unrecorded_split) {
+      ClusterLayout& layout = editor_.edit_layout();
+      layout.continued_fences.push_back(
+          {layout.map.find_shard(plan.shard_id)->min_replica_id, row_id_fence_id});
+    }
   }
   acceptances_[plan.shard_id] = {*editor_.get_next().map.find_shard(plan.shard_id), plan.node_index,
                                  plan.source == RecoverySource::kNone, source.is_damaged(),

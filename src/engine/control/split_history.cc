@@ -126,6 +126,12 @@ bool is_abandoned_part(const ClusterLayout& layout, ShardReplica replica) {
   return record != nullptr && replica.replica_id < record->replica_id;
 }
 
+ReplicaId find_row_id_fence(const ClusterLayout& layout, const Shard& shard) {
+  const auto fence =
+      std::ranges::find(layout.continued_fences, shard.min_replica_id, &ContinuedFence::fence_id);
+  return fence == layout.continued_fences.end() ? shard.min_replica_id : fence->row_id_fence_id;
+}
+
 bool has_unrecorded_split(const ClusterLayout& layout, ShardId shard_id) {
   while (const SplitRecord* record = find_record(layout, shard_id)) shard_id = record->source_id;
   const std::vector<BucketRange>& ranges = layout.bucket_ranges;

@@ -28,6 +28,10 @@ std::vector<std::vector<SplitReplica>> list_possible_splits(const ClusterLayout&
 // the round-robin tables than its shard.
 bool is_abandoned_part(const ClusterLayout& layout, ShardReplica replica);
 
+// Returns the min_replica_id of the last accepted loss after which the shard may have assigned row
+// ids from before its split again, or 0.
+ReplicaId find_row_id_fence(const ClusterLayout& layout, const Shard& shard);
+
 // Returns whether the shard descends from a split without a record.
 bool has_unrecorded_split(const ClusterLayout& layout, ShardId shard_id);
 
