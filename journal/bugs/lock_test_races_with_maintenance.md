@@ -6,3 +6,4 @@
   machine, the statement failed 109 times, and `pg_locks` never showed a lock of the reader on `t1`.
 - **Fix:** The statement waits, with a `lock_timeout` of 60 s. The reader's transaction stays open meanwhile, so a lock of its own still fails the test.
   `test_concurrent_truncations_need_no_build` had the same race.
+- **A similar race:** `test_lost_file_leaves_other_tables_their_second_copy` destroyed the last disk of an intact shard whose copy was still running. It now waits for those copies.

@@ -273,6 +273,10 @@ def test_lost_file_leaves_other_tables_their_second_copy(start_cluster, damage_f
     with pytest.raises(psycopg.Error, match="segment file"):
         cluster.execute(READ_NOTES.format("drafts"))
     assert "because it is damaged" not in cluster.coordinator.read_log()
+    # The copies of the intact shards may still be running.
+    uncopied_shards = """SELECT shard FROM mpp.shards WHERE shard <> 0 GROUP BY shard
+        HAVING count(*) FILTER (WHERE state = 'synchronized') < 2"""
+    wait_until(lambda: not cluster.execute(uncopied_shards))
     destroy_disk(survivor)
     assert cluster.execute(READ_NOTES.format("notes")) == [(100, 5050)]
     wait_for_removal(cluster, survivor)
