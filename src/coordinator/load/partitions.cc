@@ -85,6 +85,35 @@ bool has_same_placement(const TableDescriptor& table, const TableDescriptor& par
                             });
 }
 
+bool has_same_columns(Relation table, Oid partition_oid) {
+  return call_postgres([&] {
+    int column_count = 0;
+    for (int index = 0; index < RelationGetNumberOfAttributes(table); ++index) {
+      const Form_pg_attribute column = TupleDescAttr(table->rd_att, index);
+      if (column->attisdropped) continue;
+      const AttrNumber number = get_attnum(partition_oid, NameStr(column->attname));
+      if (number == InvalidAttrNumber) return false;
+      Oid type_oid = InvalidOid;
+      int32 modifier = -1;
+      Oid collation_oid = InvalidOid;
+      get_atttypetypmodcoll(partition_oid, number, &type_oid, &modifier, &collation_oid);
+      if (type_oid != column->atttypid || modifier != column->atttypmod ||
+          collation_oid != column->attcollation)
+        return false;
+      ++column_count;
+    }
+    for (AttrNumber number = 1; get_attname(partition_oid, number, true) != nullptr; ++number) {
+      // A dropped column has no type.
+      if (OidIsValid(get_atttype(partition_oid, number))) --column_count;
+    }
+    return column_count == 0;
+  });
+}
+
+bool has_pending_detachment(Relation table) {
+  return call_postgres([&] { return RelationGetPartitionDesc(table, true)->detached_exist; });
+}
+
 bool has_same_generated_columns(Relation table, Relation partition) {
   for (AttrNumber number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
     if (TupleDescAttr(table->rd_att, number - 1)->attgenerated == '\0') continue;

@@ -31,6 +31,9 @@ std::shared_ptr<const TableDescriptor> describe_written_table(Relation relation)
 
 // `table` is a result of describe_written_table().
 bool has_same_placement(const TableDescriptor& table, const TableDescriptor& partition);
+// ALTER TABLE on `table` skips a partition whose concurrent detachment is pending. Takes no lock.
+bool has_same_columns(Relation table, Oid partition_oid);
+bool has_pending_detachment(Relation table);
 bool has_same_generated_columns(Relation table, Relation partition);
 
 // A partition that a plan did not lock lacks a property on which the plan relies.

@@ -37,9 +37,11 @@ bool has_plain_partitions(Relation table) {
   if (has_nondefault_row_trigger(table)) return false;
   const Oid access_method_oid =
       call_postgres([] { return get_table_am_oid(kAccessMethodName, true); });
+  const bool may_columns_differ = has_pending_detachment(table);
   bool has_leaf = false;
   for (const Oid member_oid : list_partitions(table)) {
     if (has_own_triggers(member_oid)) return false;
+    if (may_columns_differ && !has_same_columns(table, member_oid)) return false;
     const char kind = call_postgres([&] { return get_rel_relkind(member_oid); });
     if (kind == RELKIND_PARTITIONED_TABLE) continue;
     if (kind != RELKIND_RELATION ||
@@ -74,8 +76,10 @@ WriteOperator make_partition_write(const WriteOperator& table_write, Oid partiti
   // partition.
   write.violations = {always};
   if (partition_oid == table.relation_oid) return write;
+  const OpenRelation parent(table.relation_oid, NoLock);
   if (!is_distributed_table(relation.get()) || has_own_triggers(partition_oid) ||
-      !has_same_generated_columns(OpenRelation(table.relation_oid, NoLock).get(), relation.get())) {
+      !has_same_columns(parent.get(), partition_oid) ||
+      !has_same_generated_columns(parent.get(), relation.get())) {
     throw UnsupportedPartition(relation.get());
   }
   const std::shared_ptr<const TableDescriptor> partition = describe_table(relation.get());
