@@ -17,6 +17,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A long array took 400 bytes per element on every node](array_parameter_memory.md)
 - [A correlated min or max ignored its collation](as_of_extremum_collation.md)
 - [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
+- [ATTACH PARTITION was refused beside a locking cursor](attach_partition_beside_locking_cursor.md)
 - [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
 - [The new `attach-standby` could not attach a standby to a coordinator of 0.3.0](attach_standby_beside_previous_coordinator.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
@@ -27,6 +28,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A backup or a new standby copied a zeroed block of a running coordinator](backup_copies_damaged_state_file.md)
 - [A backup failed although other replicas could supply it](backup_fails_for_unreachable_replica.md)
 - [A backup filled a data node's disk](backup_fills_node_disk.md)
+- [The last step of a backup on the nodes trusted its parts, and raced with a killed command](backup_finishes_without_its_checks.md)
 - [A backup with `--on-nodes` that was killed after its manifest could not be repeated](backup_killed_after_manifest.md)
 - [A resumed backup on the nodes shared its files with a killed one](backup_on_nodes_beside_orphan.md)
 - [A backup read a part from the wrong server](backup_reads_wrong_node.md)
@@ -38,6 +40,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A backup ignored its base after a change of the leader](base_backup_of_another_replica.md)
 - [A backup took over a wrong file from its base](base_backup_with_exchanged_file.md)
 - [A build failed for a row that its transaction had deleted](build_fails_on_own_deleted_row.md)
+- [The memory of a bulk change was not counted after it had waited for its turn](bulk_change_memory_not_counted.md)
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
 - [A bulk UPDATE computed unaffected generated columns again](bulk_update_recomputes_generated.md)
@@ -71,6 +74,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An upsert took its own new rows for existing ones](concurrent_upsert_batches.md)
 - [A condition keeps a setting that its own statement changes](condition_keeps_setting.md)
 - [A detachment needed a reload, a catalog and the checkpointer](configuration_error_blocks_failover.md)
+- [A joint rollback lost commits while a node was down that the configuration file had in use](configured_node_is_not_awaited.md)
 - [The copy of a replicated table lost rows in a consolidated slice](consolidated_copy_of_replicated_table.md)
 - [A snapshot had other partitions than the reads that used it](consumer_keeps_detached_partition.md)
 - [Files of two tables had one content key](content_key_shared_by_tables.md)
@@ -83,10 +87,12 @@ others, are the [known issues](../../README.md#known-issues).
 - [mppctl misjudged the servers after an unusual promotion](crash_during_promotion.md)
 - [A password file stayed readable](credential_files_stay_readable.md)
 - [A cross join reversed the rows of VALUES](cross_join_order_in_do_nothing.md)
-- [A set function with a ctid raises the errors of excluded rows beside another function (open)](ctid_function_beside_user_function.md)
+- [A set function with a ctid raised the errors of excluded rows beside another function](ctid_function_beside_user_function.md)
 - [The ctid of a row was refused as a bound](ctid_of_row_refused_as_bound.md)
+- [The check of ctid offsets refused heap rows and missed five forms](ctid_offset_check_scope.md)
+- [A client that assumes a heap's offsets can miss rows (open)](ctid_offsets_of_heap.md)
 - [An extraction by ranges of ctid blocks missed most rows](ctid_ranges_miss_rows.md)
-- [A walk over ctid blocks that no statement shows misses rows (open)](ctid_tested_outside_statement.md)
+- [A walk over ctid blocks that no statement shows missed rows](ctid_tested_outside_statement.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [`currtid2` does not follow a row's update](currtid_misses_updated_row.md)
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
@@ -162,6 +168,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The nodes stored the position of an asynchronous commit](failed_commit_prepared.md)
 - [The change scan of a new parent had only insertions](feed_of_recreated_partitioned_table.md)
 - [FETCH 0 crashed the coordinator](fetch_zero_crash.md)
+- [Duplicates committed when a relation was rewritten during an index check](fixed_catalog_reads_old_storage.md)
 - [A fold at REPEATABLE READ doubled the transaction's totals](fold_at_repeatable_read.md)
 - [A follower never reclaimed deleted wide rows](follower_keeps_dead_rows.md)
 - [A follower kept the file of its own VACUUM](follower_keeps_own_vacuum_merge.md)
@@ -171,9 +178,11 @@ others, are the [known issues](../../README.md#known-issues).
 - [A hidden error of a foreign scan lost writes, or crashed](foreign_scan_in_hidden_error.md)
 - [A transaction of a former leader locked rows that it had never touched](former_leader_keeps_rows.md)
 - [A report counted moved rows twice after VACUUM FREEZE](frozen_catalog_releases_default_partition.md)
+- [A copy to a full disk could erase a new table from a current replica](full_disk_copy_erases_new_table.md)
 - [A commit removed an intact follower for a full disk or for its leader's damaged file](full_disks_remove_replicas.md)
 - [A node that restarted with a full disk never rejoined](full_node_never_rejoins.md)
 - [A function body called a revoked built-in function](function_body_execute_privilege.md)
+- [A writer's function received hidden rows in place of a column](function_shadows_column.md)
 - [A function that read a view made a cursor refuse any changed setting](function_with_view_refuses_changed_setting.md)
 - [A prepared statement locks all partitions](generic_plan_locks_all_partitions.md)
 - [A glob loaded the files of two exports](glob_mixes_two_exports.md)
@@ -185,6 +194,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Clients waited without a limit for a hanging disk of the coordinator](hanging_disk_blocks_clients.md)
 - [A list of nine names ignored a nondeterministic collation](hashed_list_of_names.md)
 - [A table that became a heap had no TOAST table](heap_conversion_lacks_toast.md)
+- [A cursor that moved to other nodes failed with 53100](held_rows_exceed_disk.md)
 - [A hidden error of an open cursor lost foreign writes](hidden_cursor_error_loses_foreign_write.md)
 - [History ignored columns that were replaced in a detached partition](history_of_reattached_partition.md)
 - [The query history showed a superuser's message to another role](history_shows_superuser_text.md)
@@ -195,6 +205,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An index check passed existing rows to the caller's function](index_function_reads_hidden_rows.md)
 - [An expression index gave old and new rows different keys](index_search_path.md)
 - [A temporary domain received hidden rows](index_temporary_type.md)
+- [An index check failed for `temp_file_limit` or a word in a comment](index_worker_refuses_writes.md)
 - [A subscription's initial copy stopped all cleanup](initial_copy_blocks_cleanup.md)
 - [A stable function had several results if it was inlined, or in COPY](inlined_function_called_twice.md)
 - [An INSERT lost the order of its source](insert_returning_function_order.md)
@@ -204,21 +215,25 @@ others, are the [known issues](../../README.md#known-issues).
 - [A copied server never started after its first recovery was interrupted](interrupted_recovery_of_a_copy.md)
 - [A changed setting is refused although the result does not depend on it (open)](irrelevant_setting_is_refused.md)
 - [A joint rollback lost commits while the informed node was down](joint_rollback.md)
+- [A JSON array loaded into an interval as seconds](json_array_loads_as_interval.md)
 - [A control character hid valid JSON lines](json_control_character_drops_lines.md)
 - [Epoch seconds in JSON loaded as a date in the year 170000](json_epoch_seconds_become_date.md)
 - [A JSON export cut rows at the end of a message](json_export_splits_rows_in_messages.md)
 - [A JSON key of over 63 bytes loaded as NULL](json_key_beyond_identifier_length.md)
 - [A name in another case matched only in ASCII](json_key_in_non_ascii_case.md)
+- [A JSON number of milliseconds loaded as an interval of seconds](json_milliseconds_become_seconds.md)
 - [JSON lines with mixed line ends were refused](json_mixed_line_ends_refused.md)
 - [A JSON number above 1.8e308 made its line invalid](json_number_beyond_double.md)
 - [Arrays changed in a round trip through JSON lines](json_round_trip_changes_arrays.md)
 - [Short JSON lines for a wide table exhausted memory](json_sparse_lines_exceed_memory_limit.md)
 - [ON UPDATE CASCADE moved rows to another parent](key_chain_cascades_twice.md)
 - [An UPDATE looked up a key that was evaluated too early](key_evaluated_before_statement_trigger.md)
+- [FOR KEY SHARE took a distribution key for a unique key](key_share_counts_distribution_key.md)
 - [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
 - [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
-- [FOR KEY SHARE misses a key that was changed and restored (open)](key_share_misses_restored_key.md)
+- [FOR KEY SHARE missed a key that was changed and restored](key_share_misses_restored_key.md)
 - [FOR KEY SHARE omitted a row that its transaction had changed after another one](key_share_omits_own_update.md)
+- [FOR KEY SHARE skipped a row where PostgreSQL raises 40001](key_share_skips_updated_row.md)
 - [A distributed table cannot reference another role's unlogged heap table (open)](key_to_unlogged_table_of_another_role.md)
 - [A repeated command collided with the child processes of a killed one](killed_mppctl_leaves_starting_server.md)
 - [An old coordinator disk overwrote the standby's WAL](known_old_disk_overwrites_standby.md)
@@ -239,7 +254,9 @@ others, are the [known issues](../../README.md#known-issues).
 - [A node that a shrink was removing could not be started with the edited file](leaving_node_is_not_restarted.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
 - [Restored nodes confirmed the original cluster's standby](leftover_standby_after_restore.md)
+- [XX000 for a write to a detaching partition with other columns than its parent](load_into_detaching_partition.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
+- [A test of partition locks failed now and then](lock_test_races_with_maintenance.md)
 - [One unrepairable file kept all tables of its shard at one copy](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
@@ -249,6 +266,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
 - [A cluster started with a limit of open files that allowed no session](low_file_limit_fails_every_query.md)
 - [A matched min or max ignored its collation](matched_extreme_ignores_collation.md)
+- [A matched sum of products skipped their rounding](matched_product_skips_rounding.md)
 - [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
 - [A MERGE with a subquery in an action got 23505 for a chain of keys](merge_subquery_breaks_key_chain.md)
 - [The memory of merges grew with the number of threads](merge_threads_exceed_memory.md)
@@ -259,8 +277,10 @@ others, are the [known issues](../../README.md#known-issues).
 - [A row from a partition without a key could take a key too early](moved_row_escapes_key_order.md)
 - [mppctl ran other roles' functions as the superuser](mppctl_search_path.md)
 - [A named snapshot replaced an automatic one](named_snapshot_shadows_automatic.md)
+- [Each update of a row with NaN in a key counted as a key update](nan_key_counts_as_changed.md)
 - [A long computation in a nested PL/pgSQL call stopped cleanup](nested_computation_stops_cleanup.md)
 - [A nested function was translated for its first search path only](nested_function_search_path.md)
+- [A resize refused a new node for the disk of its predecessor](new_node_inherits_refusal.md)
 - [ON_NODES used an outdated node list](node_count_after_shrink.md)
 - [Joins and lists by a non-native equality compared all pairs](nondeterministic_collation_join.md)
 - [NOT NULL was assumed for rows that it does not cover](not_null_outside_snapshot.md)
@@ -282,6 +302,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An old standby won the election with the WAL of an old coordinator](old_standby_is_elected_through_old_coordinator.md)
 - [A standby with an old disk never caught up](old_standby_never_catches_up.md)
 - [An old standby disk that accepted no sessions won the votes](old_standby_without_sessions_is_elected.md)
+- [An identical row committed twice when the check omitted the writer's schema](omitted_schema_admits_duplicate.md)
 - [ON_NODES inputs with different line ends failed](on_nodes_mixed_line_ends.md)
 - [An unreadable base failed a backup](on_nodes_with_central_base.md)
 - [An open cursor let a session pass admission](open_cursor_bypasses_admission.md)
@@ -306,6 +327,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Parquet values were converted by the column's type alone](parquet_logical_types_ignored.md)
 - [A damaged nested dictionary crashed the coordinator](parquet_nested_dictionary_crashes.md)
 - [Numbers from files changed in `money` and float columns](parquet_numbers_changed.md)
+- [A domain check that ran in the parser gave a writer hidden rows](parser_runs_shadowing_domain.md)
 - [Matching took exponential time](partial_period_planning_time.md)
 - [Beside a lost file, a repairable one stayed damaged on the leader](partial_repair_skips_leader.md)
 - [ATTACH PARTITION sends a value of another role's table to its client](partition_ddl_logs_hidden_value.md)
@@ -319,6 +341,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A load into many partitions exceeds the write buffer](partitioned_load_memory.md)
 - [A series was expanded although only its first rows were read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
+- [A walk over the blocks of a snapshot missed rows after a rewrite](past_block_walk.md)
 - [A past GROUP BY relied on a newer primary key](past_group_by_uses_newer_key.md)
 - [A past read had NULL in a column whose domain had lost its default](past_read_after_dropped_domain_default.md)
 - [A PL/pgSQL assignment could write under mpp.read_as_of](past_read_allows_assignment_writes.md)
@@ -357,6 +380,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
+- [recover-shard advised a command that it then refused](recovery_advises_refused_command.md)
 - [recover-shard lost more than it had announced](recovery_loses_more_than_announced.md)
 - [A role could make another role's UNLOGGED table logged](references_privilege_makes_table_logged.md)
 - [`COPY` and `REFRESH` fail with 40001 after they wait for a rewrite](refresh_fails_waiting_statement.md)
@@ -371,12 +395,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A renewed snapshot missed a new partition](renewed_snapshot_misses_partition.md)
 - [A repeated `attach-standby` left databases with the extension of 0.3.0](repeated_attachment_skips_databases.md)
-- [A repeated backup leaves a part without its copy of the manifest (open)](repeated_backup_skips_removed_node.md)
+- [A repeated backup left a part without its copy of the manifest](repeated_backup_skips_removed_node.md)
 - [A cursor that moved to other nodes returned numeric rows twice](repeated_cursor_duplicates_numeric_rows.md)
 - [A sorted cursor that was repeated used the later settings of its session](repeated_cursor_uses_later_settings.md)
 - [A repeated SQL function computes its unused columns (open)](repeated_function_evaluates_unused_column.md)
 - [Two calls of a locking SQL function failed](repeated_locking_function.md)
 - [A repeated read returned rows outside its ORDER BY](repeated_read_breaks_order.md)
+- [A repeated read told NaNs apart by their bits](repeated_read_compares_nan_bits.md)
 - [A read that moved to fewer nodes failed with 54M02](repeated_read_exceeds_exchange_limit.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
 - [A recovery across a split divided a round-robin table differently](repeated_split_divides_differently.md)
@@ -404,6 +429,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A killed restore could be neither repeated nor started](restore_interrupted_in_initdb.md)
 - [A restored node stayed drained](restore_keeps_drained_node.md)
 - [A restore lost a foreign key between unlogged tables](restore_loses_unlogged_foreign_key.md)
+- [A restore installed a coordinator that could not start](restore_omits_coordinator_check.md)
 - [After a restore, replicas that did not exist were shown as synchronized](restore_returns_before_usable.md)
 - [A restore with a subscription dropped the automatic snapshots](restore_with_subscription_drops_history.md)
 - [A restored file kept its marker of damage](restored_file_stays_unrepaired.md)
@@ -416,6 +442,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An older snapshot sees a table that has become a heap table as empty](rewrite_to_heap_hides_rows.md)
 - [A joint rollback to disks from before a growth lost commits that the added nodes knew](rollback_before_growth_loses_commits.md)
 - [A rollback of every disk that knows a commit is not detected (open)](rollback_of_every_informed_disk.md)
+- [A rolling restart of seven or more nodes failed an open cursor](rolling_restart_fails_cursor.md)
 - [A difference that is PostgreSQL's own behavior](rollup_and_merge_leads.md)
 - [An expression over a constant grouping key is NULL in the total row](rollup_key_without_column.md)
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
@@ -427,7 +454,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
 - [A scalar subquery with two rows had no error below a LIMIT](scalar_subquery_second_row.md)
 - [The view scheduler runs a role's function as the superuser](scheduler_runs_partition_key_as_superuser.md)
-- [A second role's code can receive the hidden rows of an index check (open)](second_role_receives_hidden_rows.md)
+- [A second role's code received the hidden rows of an index check](second_role_receives_hidden_rows.md)
 - [A seed does not determine the random values](seeded_random_values.md)
 - [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
 - [--set was lost at the next start --config](set_option_lost_with_config.md)
@@ -469,6 +496,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A stalled standby ignores a new cast between built-in types](stalled_standby_ignores_new_cast.md)
 - [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
+- [Clients of the standby waited without a limit for its hanging disk](standby_disk_blocks_clients.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
 - [A standby was elected after an older disk of its coordinator had detached it](standby_is_elected_beside_detached_coordinator.md)
 - [A standby could not be created in a path with a colon](standby_path_with_colon.md)
@@ -476,12 +504,14 @@ others, are the [known issues](../../README.md#known-issues).
 - [A removed node confirmed a standby's stale read](standby_read_confirmed_by_removed_node.md)
 - [A node with an empty or old disk confirmed a standby's stale read](standby_read_confirmed_by_replaced_disk.md)
 - [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
+- [With a standby, an open snapshot stopped all cleanup](standby_stops_cleanup.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
 - [mppctl start failed while the standby replaced the coordinator](start_during_promotion_fails.md)
 - [A start reported the refusal of a node's previous disk](start_reports_outdated_refusal.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
 - [A planned stop beside a cut link failed statements](stop_beside_cut_link.md)
 - [`mppctl stop --node` stopped the last copy of the replicated tables](stop_ignores_replicated_shard.md)
+- [A planned stop succeeded beside a cursor that then failed](stop_ignores_unmovable_cursor.md)
 - [mppctl took a missing answer for a safe one](stop_proceeds_without_its_check.md)
 - [A joint rollback to before a resize lost commits while the added or formerly drained node was down](stopped_node_of_later_resize.md)
 - [Autovacuum runs a function of a copy's column type as the superuser](storage_analysis_runs_as_superuser.md)
@@ -500,6 +530,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An orphaned temporary table blocked temporary heap tables](temporary_orphan_blocks_heap.md)
 - [A committing session with a temporary table panicked when its postmaster died](temporary_schema_panics_at_exit.md)
 - [Temporary tables filled the list of snapshots for good](temporary_tables_fill_snapshot_list.md)
+- [A writer hung after the worker of its index check was terminated](terminated_key_worker_hangs_writer.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
 - [A timeout that an exception block handled failed the COMMIT](timeout_in_exception_block_fails_commit.md)
 - [A timeout in a savepoint failed the COMMIT](timeout_in_savepoint_fails_commit.md)
@@ -507,6 +538,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
 - [One TRUNCATE of partitions of two sources invalidated a view](truncation_of_two_sources_invalidates_view.md)
+- [Statements fail while no connected nodes have every shard (open)](two_cut_links_fail_statements.md)
 - [A two-phase subscription stalled at its first prepared transaction (open)](two_phase_subscription_stalls.md)
 - [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
@@ -530,14 +562,17 @@ others, are the [known issues](../../README.md#known-issues).
 - [The upgrade did not use the mirror of a lost node](upgrade_after_machine_replacement.md)
 - [A node that had missed a password change could not be upgraded](upgrade_after_password_change.md)
 - [Default privileges change the extension's objects in an upgrade](upgrade_applies_default_privileges.md)
+- [After an upgrade, a walk up to relpages missed rows](upgrade_keeps_low_relpages.md)
 - [The upgrade moved a sequence back](upgrade_moves_sequence_back.md)
 - [An upgrade hashed for the configured node count](upgrade_other_node_count.md)
 - [The upgrade from 0.1.0 made mpp.nodes public again](upgrade_restores_revoked_view.md)
 - [The upgrade runs a function of a table's index as the superuser](upgrade_runs_table_function_as_superuser.md)
+- [A database that was created during an upgrade kept the previous extension](upgrade_skips_new_database.md)
 - [An upgrading start gave misleading errors](upgrade_start_messages.md)
 - [A premature start made the upgrade impossible](upgrade_started_before_stop.md)
 - [The update from 0.2.0 could wait for ever, or block a new standby](upgrade_waits_without_timeout.md)
 - [An upsert ignored a CHECK that only its partition enforced](upsert_check_enforced_on_partition.md)
+- [A bulk upsert counted as a key update beside a generated unique column](upsert_counts_as_key_update.md)
 - [A function in an upsert saw the statement's later rows](upsert_function_sees_later_rows.md)
 - [An upsert was overtaken forever](upsert_starves.md)
 - [An upsert took a key that only a later row freed](upsert_takes_key_of_later_row.md)
@@ -548,6 +583,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [User operator classes of built-in types were missing on the nodes](user_operator_class_builtin_type.md)
 - [A key AT TIME ZONE 'UTC' was wrong in the zone 'UTC+3'](utc_key_in_posix_zone.md)
 - [VACUUM failed although each shard had a replica](vacuum_fails_beside_replicas.md)
+- [Reports were slower for minutes after `VACUUM` had returned](vacuum_returns_before_adoption.md)
 - [The analysis of a view ran a domain's constraint](view_analysis_runs_domain_constraint.md)
 - [A query locked the partitions that it had pruned](view_exhausts_lock_table.md)
 - [An incremental view was empty below FOR UPDATE](view_in_locked_union_is_empty.md)
@@ -568,6 +604,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A ranking function made its window lose a subquery's order](window_order_beside_rank.md)
 - [Windows with equal keys ordered their peers differently](windows_share_peer_order.md)
 - [A starting view worker misses a reload of the configuration](worker_misses_reload.md)
+- [A writer's temporary function received hidden rows](worker_uses_named_temp_schema.md)
 - [VACUUM could not end the stop limit of transaction ids](wraparound_limit_is_permanent.md)
 - [The protection of transaction ids recursed in a warning](wraparound_warning_panics.md)
 - [A writer waited 30 s for a leader whose disk hung, although another had taken over](writer_waits_for_hanging_disk.md)
