@@ -38,6 +38,7 @@ WRITES = {
     "update": "UPDATE users SET email = 'A'",
     "merge": "MERGE INTO users USING (SELECT) ON false WHEN NOT MATCHED THEN INSERT VALUES ('A')",
     "with": "WITH added AS (INSERT INTO users VALUES ('A')) SELECT",
+    "unread_with": "WITH added AS (INSERT INTO users VALUES ('A') RETURNING 1) TABLE added LIMIT 0",
     "function": "DO $$ BEGIN INSERT INTO users VALUES ('1'), ('2'), ('3'), ('A'); END $$",
     "copy": None,
 }

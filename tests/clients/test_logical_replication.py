@@ -212,3 +212,34 @@ def test_subscription_searches_an_index_on_a_domain_over_an_enum(cluster, create
     wait_until(lambda: subscriber.execute(query).fetchone()[0])
     subscriber.execute("DROP SUBSCRIPTION walls")
     assert subscriber.execute(is_applied).fetchone() == (True,)
+
+
+def test_subscription_of_a_role_that_may_not_read_has_its_keys_verified(cluster, create_database):
+    publisher, subscriber = create_database(), create_database()
+    publisher.execute("""
+        CREATE TABLE users (email text) USING heap; INSERT INTO users VALUES ('copied');
+        CREATE PUBLICATION p FOR TABLE users""")
+    publisher.execute("SELECT pg_create_logical_replication_slot('hidden', 'pgoutput')")
+    source = cluster.get_connection_string(
+        dbname=publisher.info.dbname, password=publisher.info.password
+    )
+    subscriber.execute(f"""
+        CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN CASE input WHEN 'role' THEN current_user ELSE input END; END $$;
+        CREATE TABLE users (email text) WITH (mpp.replicated);
+        CREATE UNIQUE INDEX ON users (make_key(email));
+        CREATE ROLE applier LOGIN IN ROLE pg_create_subscription; GRANT INSERT ON users TO applier;
+        GRANT CREATE ON DATABASE {subscriber.info.dbname} TO applier; SET ROLE applier""")
+    subscriber.execute(f"""
+        CREATE SUBSCRIPTION hidden CONNECTION $${source}$$ PUBLICATION p
+            WITH (create_slot = false, run_as_owner, disable_on_error)""")
+    subscriber.execute("RESET ROLE")
+    row_count = "SELECT count(*) FROM users"
+    wait_until(lambda: subscriber.execute(row_count).fetchone() == (1,))
+    publisher.execute("INSERT INTO users SELECT generate_series(1, 1000)")
+    wait_until(lambda: subscriber.execute(row_count).fetchone() == (1001,))
+    publisher.execute("INSERT INTO users VALUES ('a'), ('b'), ('c'), ('role')")
+    is_disabled = "SELECT NOT subenabled FROM pg_subscription WHERE subname = 'hidden'"
+    wait_until(lambda: subscriber.execute(is_disabled).fetchone()[0])
+    assert subscriber.execute(row_count).fetchone() == (1001,)
+    subscriber.execute("DROP SUBSCRIPTION hidden")

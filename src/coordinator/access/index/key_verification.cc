@@ -12,6 +12,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "replication/logicalworker.h"
 }
 
 namespace mpp {
@@ -46,8 +47,13 @@ struct CommandRows {
 std::list<CommandRows> unverified_commands;
 
 CommandRows& get_command_rows(Relation table, CommandId command_id) {
+  // A replication worker has a command for each row, and completes them only when it commits.
+  if (IsLogicalWorker()) command_id = FirstCommandId;
   for (CommandRows& command : unverified_commands) {
-    if (command.table_oid == table->rd_id && command.command_id == command_id) return command;
+    if (command.table_oid == table->rd_id && command.command_id == command_id &&
+        command.subtransaction_id == GetCurrentSubTransactionId()) {
+      return command;
+    }
   }
   CommandRows& command = unverified_commands.emplace_back(table, command_id);
   const MemoryContextScope scope(command.memory);
