@@ -6,4 +6,5 @@
 - **Fix:** The worker uses ordinary catalog snapshots; only the removed name guard needed a fixed one. If a function catches an interruption, such as
   a lock timeout, the check fails nevertheless.
 - **Test:** `test_rewrite_of_a_lookup_table_admits_no_duplicate`, `test_rewrite_of_a_catalog_admits_no_duplicate` and `test_caught_lock_timeout_fails_the_check` in `tests/clients/test_index_check_worker.py`.
+  Without the fix, the first commits a duplicate or gets XX001, and the second did not finish.
 - **Cost:** None.

@@ -272,7 +272,7 @@ def test_terminated_worker_fails_the_write(cluster):
 def test_caught_lock_timeout_fails_the_check(cluster):
     create_users(
         cluster,
-        """CREATE TABLE IF NOT EXISTS gate () USING heap;
+        """CREATE TABLE IF NOT EXISTS gate () USING heap; GRANT SELECT ON gate TO loader;
            CREATE FUNCTION try_gate(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql
                SET lock_timeout = 1 AS $$ BEGIN
                IF input = 'hidden' THEN PERFORM FROM public.gate; END IF; RETURN lower(input);
@@ -292,7 +292,7 @@ def test_rewrite_of_a_lookup_table_admits_no_duplicate(cluster, rewrite):
     create_users(
         cluster,
         """DROP TABLE IF EXISTS names; CREATE TABLE names (name text) WITH (mpp.replicated);
-           INSERT INTO names VALUES ('b');
+           INSERT INTO names VALUES ('b'); GRANT SELECT ON names TO loader;
            CREATE OR REPLACE FUNCTION read_name(input text) RETURNS text IMMUTABLE
                LANGUAGE plpgsql AS $$ BEGIN
                IF input = 'hidden' THEN RETURN (SELECT name FROM public.names); END IF;
@@ -311,7 +311,7 @@ def test_rewrite_of_a_lookup_table_admits_no_duplicate(cluster, rewrite):
 def test_rewrite_of_a_catalog_admits_no_duplicate(cluster, handler):
     create_users(
         cluster,
-        f"""CREATE TABLE IF NOT EXISTS gate () USING heap;
+        f"""CREATE TABLE IF NOT EXISTS gate () USING heap; GRANT SELECT ON gate TO loader;
             CREATE OR REPLACE FUNCTION get_length(input text) RETURNS int IMMUTABLE
                 LANGUAGE plpgsql AS $$ BEGIN
                 IF input = 'hidden' THEN PERFORM FROM public.gate; END IF;
