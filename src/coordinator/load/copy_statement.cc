@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "coordinator/access/index/key_verification.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
@@ -89,7 +88,6 @@ class CopyFeeder {
     });
     // If PostgreSQL inserts the rows one by one, it does not tell the access method of their end.
     get_write_buffers().complete_statement(command_id, false);
-    verify_new_keys(command_id);
     if (input_) input_->skip_remainder();
     if (parallel_copy_ && !parallel_copy_->get_row_count()) {
       throw Error(sqlstate::kBadCopyFileFormat, "the COPY input ends within a line");
