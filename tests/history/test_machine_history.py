@@ -169,14 +169,11 @@ def test_write_without_connected_nodes_that_have_every_shard(machines):
     links = itertools.permutations(map(get_host, machines.data_nodes), 2)
     with machines.network.drop_packets(list(links)):
         # As with one cut link, a write fails if it starts before the cut is detected.
-        def execute_until_success(statement):
-            [rows] = wait_until(
-                lambda: [machines.execute(statement)], ignored_errors=(psycopg.OperationalError,)
-            )
-            return rows
-
-        execute_until_success("INSERT INTO parcels SELECT id + 1 FROM parcels")
-        execute_until_success(
+        wait_until(
+            lambda: machines.execute("INSERT INTO parcels SELECT id + 1 FROM parcels") == [],
+            ignored_errors=(psycopg.OperationalError,),
+        )
+        machines.execute(
             "DELETE FROM parcels WHERE id IN (SELECT id * 2 FROM parcels WHERE id <= 500)"
         )
         query = "SELECT count(*) FROM parcels a JOIN parcels b ON a.id = b.id + 2"
@@ -184,7 +181,7 @@ def test_write_without_connected_nodes_that_have_every_shard(machines):
         for deleted_id in range(2, 1001, 2):
             del row_counts[deleted_id]
         expected_count = sum(count * row_counts[key - 2] for key, count in row_counts.items())
-        assert execute_until_success(query) == [(expected_count,)]
+        assert machines.execute(query) == [(expected_count,)]
 
 
 @pytest.mark.xfail(

@@ -93,6 +93,11 @@ def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
             cluster.execute(ROUTING_LOAD)
     # The query runs on the coordinator once that has noticed the cut.
     assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
+    # The coordinator cannot write the files of the nodes, so this error is a temporary one too.
+    program = "cat > /dev/null # {export_id} {node_index}"
+    rows = "SELECT a.id FROM links a JOIN links b ON a.id = b.next_id"
+    with pytest.raises(psycopg.OperationalError, match="data[01]"):
+        cluster.execute(f"COPY ({rows}) TO PROGRAM '{program}' (ON_NODES)")
     cluster.execute(DEPOSIT)
     assert cluster.fetch_value(BALANCE) == 1
     relays["data1"].heal_partition()

@@ -117,7 +117,10 @@ void RetryingSource::start_attempt() {
   if (!planner_.get_plan()) {
     if (const std::optional<Error> error = planner_.prepare_plan()) return repeat_query(*error);
   }
-  if (scan_.has_query() && needs_cut_link(*planner_.get_plan())) {
+  // An export on the nodes would refuse the rows of PostgreSQL's executor.
+  const RowDestination* destination = planner_.get_destination();
+  if (scan_.has_query() && (destination == nullptr || destination->is_repeatable()) &&
+      needs_cut_link(*planner_.get_plan())) {
     return repeat_query(Error(sqlstate::kConnectionFailure,
                               "the data nodes that reach each other do not have every shard"));
   }
