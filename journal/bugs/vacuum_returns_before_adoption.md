@@ -9,6 +9,8 @@ leaders' files in the background, 16 files of a shard in each poll.
 
 **Fix.** When all nodes have merged, a second request makes the followers adopt the table's files, batch after batch, and `VACUUM` waits for it. A follower
 stops early if a batch leaves no fewer files missing, as beside a load or a failed leader, and during the 10 s after a split. The polls then do the rest.
+The independent test of this fix found that a follower waits up to 30 s for a leader that it cannot reach. The request is therefore omitted while a node with
+replicas is down or partitioned. A `VACUUM` in the seconds before the coordinator knows that still waits.
 
 **Test.** `tests/replication/test_vacuum_awaits_mirrors.py`. The run at 1 TB was not repeated.
 

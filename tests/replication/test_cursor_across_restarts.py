@@ -74,3 +74,18 @@ def test_stop_waits_for_a_cursor_that_could_exceed_its_file_limit(start_cluster)
     arguments = ("--dir", cluster.directory, "--node=data0", "--timeout=3")
     assert "no node was stopped" in get_mppctl_error("stop", *arguments)
     assert reader.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 100_000
+
+
+def test_cursor_near_its_row_limit_outlasts_a_restart(start_cluster):
+    # This limit covers 262,144 rows.
+    cluster = start_cluster(2, {"mpp.session_memory_limit": "4MB"}, has_mirrors=True)
+    wait_for_balance(cluster)
+    cluster.execute("CREATE TABLE parcels AS SELECT generate_series(1, 1000000) AS id")
+    readers = {count: cluster.connect(autocommit=False) for count in (200_000, 230_000, 250_000)}
+    for row_count, reader in readers.items():
+        reader.execute(f"""SET temp_file_limit = '1GB';
+            DECLARE export NO SCROLL CURSOR FOR TABLE parcels; MOVE {row_count} IN export""")
+    cluster.restart(cluster.data_nodes[0])
+    run_mppctl("rebalance", "--dir", cluster.directory)
+    for row_count, reader in readers.items():
+        assert reader.execute("MOVE ALL IN export").rowcount == 1_000_000 - row_count

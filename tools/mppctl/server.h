@@ -17,8 +17,8 @@ struct LaunchContext {
   Clock::time_point deadline;
   // The lock of the cluster directory.
   const FileDescriptor* lock = nullptr;
-  // Whether the node list is that of --config, and not the stored one.
-  bool has_config_file = false;
+  // The file of --config, or empty.
+  fs::path config_path;
 
   // Returns a command that runs the server program on the data directory. It inherits `lock`, so if
   // mppctl is killed, the next command waits for the program.

@@ -252,8 +252,7 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
   const std::optional<Account> account =
       resolve_account(select_servers(config, directory, {}), options.user_name);
   return {prepare_runtime(account, directory), account,
-          Clock::now() + std::chrono::seconds(options.timeout_seconds), &lock,
-          !options.config_path.empty()};
+          Clock::now() + std::chrono::seconds(options.timeout_seconds), &lock, options.config_path};
 }
 
 namespace {

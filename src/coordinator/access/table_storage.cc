@@ -18,6 +18,7 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/derived/catalog/storage_table.h"
 #include "coordinator/history/retired_storages.h"
 #include "coordinator/load/distributed_load.h"
@@ -79,13 +80,26 @@ void request_compaction(const TableDescriptor& table, const CompactStorage& requ
   }
 }
 
+// Otherwise a follower may wait for its leader until a timeout.
+bool are_all_replicas_connected() {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  for (NodeIndex index = 0; index < get_node_count(); ++index) {
+    if (has_listed_replica(*map, index) &&
+        (!is_node_up(index) ||
+         get_read_routing().nodes[index].avoidance_reason == AvoidanceReason::kPartitioned))
+      return false;
+  }
+  return true;
+}
+
 // A follower can adopt its leader's merges only after that node has finished them.
 void compact_storage(const TableDescriptor& table) {
   request_compaction(table, {.schema = table.schema});
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   const auto has_followers = [](const Shard& shard) { return shard.replicas.size() > 1; };
   if (get_cluster_version() >= kAwaitedAdoptionVersion &&
-      std::ranges::any_of(get_table_shards(*map, table), has_followers))
+      std::ranges::any_of(get_table_shards(*map, table), has_followers) &&
+      are_all_replicas_connected())
     request_compaction(table, {.schema = table.schema, .is_adoption = true});
 }
 

@@ -166,6 +166,8 @@ class RunningQuery final : public DistributedQuery {
 
   [[nodiscard]] std::span<const NodeIndex> get_nodes() const { return node_indexes_; }
 
+  [[nodiscard]] bool has_lost_node() const { return registration_->has_lost_connection(); }
+
   // Lets the nodes be stopped until reclaim_nodes().
   void release_nodes() { use_.reset(); }
   // Returns whether the query still needs its nodes, and had released them.
@@ -246,7 +248,9 @@ class RetryingQuery final : public DistributedQuery {
   bool fetch_batch(Batch& batch) override {
     const bool had_released_nodes = attempt_ && attempt_->reclaim_nodes();
     if (had_released_nodes) retry_.reset_limits_after_map_change();
-    if (had_released_nodes && retry_.has_retired_node(attempt_->get_nodes())) {
+    // The buffered rows of a lost attempt could exceed what a repetition is able to skip.
+    if (had_released_nodes && (retry_.has_retired_node(attempt_->get_nodes()) ||
+                               (retry_.has_map_changed() && attempt_->has_lost_node()))) {
       last_error_ = {std::string(sqlstate::kConnectionFailure),
                      "a data node of the query was stopped, and its repetition has other rows"};
       attempt_.reset();

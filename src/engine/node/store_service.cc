@@ -281,6 +281,7 @@ void StoreService::handle(const Requester& requester, const CompactStorage& requ
     return replies_.send_reply_after_flush(requester, EmptyReply{});
   }
   if (request.is_adoption) {
+    hit_fault_point("vacuum_before_adoption");
     return merge_follower_.adopt_storage(request.schema.storage_id, [this, requester] {
       replies_.send_reply_after_flush(requester, EmptyReply{});
     });

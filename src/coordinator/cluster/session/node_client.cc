@@ -308,6 +308,11 @@ void QueryRegistration::check_for_errors() const {
   if (query.error) throw Error(*query.error);
 }
 
+bool QueryRegistration::has_lost_connection() const {
+  const Query& query = get_session().queries.at(query_id_.sequence);
+  return get_session().find_lost_connection(query.dependency).has_value();
+}
+
 bool QueryRegistration::have_all_nodes_finished() const {
   return get_session().queries.at(query_id_.sequence).unfinished_routes.empty();
 }

@@ -72,6 +72,7 @@ class QueryRegistration {
   [[nodiscard]] QueryId get_query_id() const { return query_id_; }
   // Throws the first error that a node reported, or an error for a node that went down.
   void check_for_errors() const;
+  [[nodiscard]] bool has_lost_connection() const;
   [[nodiscard]] bool have_all_nodes_finished() const;
   [[nodiscard]] const std::vector<OperatorStatistics>& get_statistics() const;
 

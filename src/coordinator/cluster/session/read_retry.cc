@@ -110,8 +110,10 @@ bool ReadRetry::should_retry(const Error& error) {
   return true;
 }
 
+bool ReadRetry::has_map_changed() const { return get_shard_map()->version != map_version_; }
+
 void ReadRetry::reset_limits_after_map_change() {
-  if (get_shard_map()->version != map_version_) connection_failure_count_ = refusal_count_ = 0;
+  if (has_map_changed()) connection_failure_count_ = refusal_count_ = 0;
 }
 
 bool ReadRetry::has_retired_node(std::span<const NodeIndex> node_indexes) const {

@@ -25,6 +25,8 @@ class ReadRetry {
   void start_attempt();
   // Returns true, after a short wait, if another attempt may avoid `error`.
   bool should_retry(const Error& error);
+  // Since the start of the attempt.
+  [[nodiscard]] bool has_map_changed() const;
   // For an attempt that has returned new rows and then let its nodes be stopped. If the map has
   // changed since its start, as each planned stop does, the limits of should_retry() begin again.
   void reset_limits_after_map_change();

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "common/restore_marker.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
 
 namespace mpp {
@@ -13,6 +14,8 @@ std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout) {
   // A damaged file counts as a later resize.
   if (file && !(file >> map_version)) map_version = UINT64_MAX;
   std::set<NodeIndex> nodes = select_optional_nodes(layout, get_configured_nodes(), map_version);
+  // The file dates from the start, and a confirmed disk has every resize since.
+  if (get_history_state() == HistoryState::kConfirmed) return nodes;
   // A resize that the disk lacks may have put such a node into use again.
   std::ifstream required_nodes(kRequiredNodesFileName);
   for (NodeIndex index = 0; required_nodes >> index;) nodes.erase(index);
