@@ -1,4 +1,4 @@
-# A recovery across a split divided a round-robin table differently
+# A recovery across a split divided a round-robin table differently (open)
 
 - **Found by:** The independent test of the recovery fixes.
 - **Symptom:** After `DROP COLUMN` of the distribution column, a resize and a recovery from a disk from before it, a table of 20,000
@@ -24,7 +24,8 @@
     distribution columns, the real division is no candidate, and a refutation counts only with 32 runs of origins for each part.
   - Rejected: exclusion alone, which would bring back every row that a sibling has deleted, also in tables whose division is certain.
 - **What remains undecidable:** A row that no sibling has, and that only some remaining candidates give to the part, was either lost or
-  deleted. It is kept, and the command announces that deleted rows may return. Likewise, an updated row of a sibling that
+  deleted. It is kept, and the command announces that deleted rows may return
+  (`test_rows_that_other_shards_have_deleted_do_not_return`, an expected failure). Likewise, an updated row of a sibling that
   may have assigned its origin again is either a later version of the disk's row or another row. Both are kept, as announced;
   that follows from the rule, and has no test. `--force` is needed only if a database cannot be listed.
 - **A gap in the first fix:** A disk on which `VACUUM` had cleared the distribution columns could not repeat a split by hash, which other

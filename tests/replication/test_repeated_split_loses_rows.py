@@ -58,6 +58,7 @@ def return_with_unsplit_disk(cluster, disks):
         )
     )
     return_with_old_disk(cluster, node, disks[node])
+    return node
 
 
 @pytest.mark.parametrize("is_column_dropped", [False, True])
@@ -222,6 +223,34 @@ def test_rows_that_a_recovered_sibling_has_updated_occur_once(start_cluster):
     return_with_unsplit_disk(cluster, disks)
     repeat_acceptance(cluster)
     assert cluster.execute(COUNTS) == [(ROW_COUNT, ROW_COUNT)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="an empty sibling does not show how an unrecorded split has divided the table",
+)
+def test_rows_that_other_shards_have_deleted_do_not_return(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    cluster.execute("VACUUM notes")
+    disks = copy_disks(cluster)
+    resize_and_upgrade(cluster)
+    cluster.execute("DELETE FROM notes")
+    size_query = "SELECT sum(stored_bytes) FROM mpp.get_storage_usage('notes')"
+    wait_until(lambda: not cluster.fetch_value(size_query))
+    leaders = "SELECT node, count(*) FROM mpp.shards WHERE is_leader AND shard >= 0 GROUP BY 1"
+    shard_counts = dict(cluster.execute(leaders))
+    lost_count = shard_counts[return_with_unsplit_disk(cluster, disks).name]
+    repeat_acceptance(cluster)
+    [(row_count, distinct_count)] = cluster.execute(COUNTS)
+    # Only the lost shards lack the deletion. All shards had nearly equal shares of the rows, and
+    # each surviving sibling adds one share.
+    share_count = row_count * sum(shard_counts.values()) / ROW_COUNT
+    assert row_count == distinct_count
+    assert share_count > lost_count - 0.5
+    if share_count > lost_count + 0.5:
+        pytest.fail(f"{lost_count} lost shards have the rows of {share_count:.2f}")
 
 
 def test_dropped_column_needs_no_force_without_a_split(cluster):
