@@ -108,18 +108,18 @@ void call_if_set(auto hook, auto... arguments) {
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
-  note_omitted_overloads(query);
+  note_omitted_overloads(query, state->p_sourcetext);
   redirect_utility_size_functions(query->utilityStmt);
   track_row_types(query);
 }
 
 bool needs_function_hook(Oid function_oid) {
   note_foreign_data_handler(function_oid);
-  return is_tracked_function(function_oid) ||
+  return note_evaluated_function(function_oid) || is_tracked_function(function_oid) ||
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||
-         is_page_function(function_oid) || is_evaluated_as_owner(function_oid);
+         is_page_function(function_oid);
 }
 
 void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_state) {

@@ -7,7 +7,9 @@ from harness.oracle import capture_outcome
 
 PASSWORD = "password"
 # The worker of an index check discards notices, so only a failure shows a call in that process.
-REJECT_HIDDEN_VALUE = "IF value LIKE '%hidden%' THEN RAISE 'received %', value; END IF"
+REJECT_HIDDEN_VALUE = """
+    IF value LIKE '%hidden%' AND current_setting('test.is_duplicate', true) IS DISTINCT FROM 'on'
+    THEN RAISE 'received %', value; END IF"""
 RECORDING_DOMAIN = f"""
     CREATE FUNCTION pg_temp.report_call(value pg_catalog.text) RETURNS bool LANGUAGE plpgsql
         AS $$ BEGIN RAISE INFO '% %', current_user, value; {REJECT_HIDDEN_VALUE};
@@ -166,6 +168,8 @@ def test_index_check_passes_no_hidden_value_to_another_role(cluster, owner):
         assert notices
         if is_renamed:
             author.execute(f"ALTER DOMAIN {owner}.text RENAME TO renamed_text")
+        duplicate = "SET LOCAL test.is_duplicate = on; INSERT INTO users VALUES ('hidden')"
+        assert capture_outcome(session, duplicate).sqlstate == "23505"
         notices.clear()
         session.execute("BEGIN; INSERT INTO users VALUES ('new')")
         assert capture_outcome(session, "INSERT INTO users VALUES ('new')").sqlstate == "23505"

@@ -196,6 +196,14 @@ def test_unqualified_helper_needs_a_set_clause(connection, writer, schema, handl
         "CASE input WHEN 'active' THEN true END",
         "strpos(input, 'active') = 1",
         "(input, 1) >= ('active', 1)",
+        "'active' = ANY (ARRAY[input])",
+        "'active' IN (input, input)",
+        "input = ANY ('{active}')",
+        "input COLLATE ucs_basic = 'active'",
+        "input IS NOT DISTINCT FROM 'active'",
+        "input LIKE 'act%'",
+        "'active' IN (SELECT input)",
+        "regexp_match(input, 'active') IS NOT NULL",
     ],
 )
 @pytest.mark.parametrize("language", ["sql", "plpgsql"])
@@ -219,6 +227,93 @@ def test_overload_of_an_extension_needs_a_set_clause(connection, writer, languag
     assert outcomes[1].sqlstate == "23505"
 
 
+@pytest.mark.parametrize(
+    ("parameters", "call"),
+    [
+        ("varchar", "btrim(input)"),
+        ("varchar, int = 0", "btrim(input)"),
+        ("VARIADIC varchar[]", "btrim(input, input)"),
+        ("varchar", "btrim(input COLLATE ucs_basic)"),
+    ],
+)
+def test_overload_of_the_functions_owner_needs_a_set_clause(
+    connection, writer, schema, parameters, call
+):
+    create_users(connection, f"RETURN {call};", "varchar")
+    connection.execute(f"""
+        BEGIN; CREATE FUNCTION btrim({parameters}) RETURNS text IMMUTABLE RETURN '';
+        CREATE ROLE developer_{schema}; ALTER FUNCTION make_key OWNER TO developer_{schema};
+        ALTER FUNCTION {schema}.btrim OWNER TO developer_{schema};
+        INSERT INTO users VALUES (''); SAVEPOINT attempt; SET LOCAL ROLE {writer.info.user}""")
+    outcomes = [insert_user(connection, "")]
+    connection.execute(f"""
+        ROLLBACK TO attempt; ALTER FUNCTION make_key SET search_path = {schema};
+        SET LOCAL ROLE {writer.info.user}""")
+    outcomes.append(insert_user(connection, ""))
+    connection.execute("ROLLBACK")
+    assert_refusal(outcomes[0])
+    assert outcomes[1].sqlstate == "23505"
+
+
+@pytest.mark.parametrize(
+    ("column_type", "clause", "expression"),
+    [
+        ("citext", "SET search_path = pg_catalog, pg_temp", "split_part(input, '@', 1)"),
+        ("citext", "", "pg_catalog.split_part(input, '@', 1)"),
+        ("citext", "", "input OPERATOR(pg_catalog.=) '1'"),
+        ("citext", "", "lower(input)"),
+        ("varchar", "", "replace(input, 'a', 'b') || (input = 'a') || (input IN ('a', 'b'))"),
+        ("text", "", "split_part(input, '@', 1) || (input ~ 'a') || ('a' = 'b')"),
+        ("numeric", "", "round(input) + 1 - 2"),
+    ],
+)
+def test_overload_that_cannot_apply_fails_no_insert(
+    connection, writer, column_type, clause, expression
+):
+    connection.execute(f"""
+        BEGIN; CREATE EXTENSION citext; CREATE EXTENSION intarray; CREATE EXTENSION hstore;
+        CREATE FUNCTION make_key(input {column_type}) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            {clause} AS $$ BEGIN RETURN {expression}; END $$;
+        CREATE TABLE users (email {column_type}) WITH (mpp.replicated);
+        CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('1');
+        SET LOCAL ROLE {writer.info.user}""")
+    sqlstates = [insert_user(connection, email).sqlstate for email in "21"]
+    connection.execute("ROLLBACK")
+    assert sqlstates == [None, "23505"]
+
+
+def test_caught_error_for_a_field_notation_is_refused(connection, writer, schema):
+    connection.execute("""
+        CREATE TYPE entry AS (email text);
+        CREATE FUNCTION folded(entry) RETURNS text IMMUTABLE RETURN lower($1.email)""")
+    create_users(
+        connection,
+        f"""IF input = 'a' THEN RETURN input; END IF; RETURN (ROW(input)::{schema}.entry).folded;
+            EXCEPTION WHEN OTHERS THEN RETURN NULL;""",
+    )
+    connection.execute("INSERT INTO users VALUES ('A')")
+    assert_refusal(insert_user(writer, "a"))
+
+
+def test_temporary_text_search_configuration_fails_no_insert(connection, writer):
+    create_users(connection, "RETURN lower(input);")
+    writer.execute("""
+        CREATE TEXT SEARCH CONFIGURATION pg_temp.words (COPY = simple);
+        SET default_text_search_config = 'pg_temp.words'""")
+    assert [insert_user(writer, email).sqlstate for email in "aA"] == [None, "23505"]
+    assert writer.execute("SHOW default_text_search_config").fetchone()[0].endswith(".words")
+
+
+def test_error_of_compiled_code_omits_the_hidden_value(connection, writer):
+    connection.execute("""
+        CREATE FUNCTION make_key(input text) RETURNS int IMMUTABLE RETURN length(input);
+        CREATE TABLE users (email text) WITH (mpp.replicated);
+        CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('hidden');
+        CREATE OR REPLACE FUNCTION make_key(input text) RETURNS int IMMUTABLE RETURN input::int""")
+    outcome = insert_user(writer, "1")
+    assert outcome.sqlstate == "22000" and "hidden" not in str(outcome.error)
+
+
 def test_check_needs_no_temporary_file(connection, writer):
     create_users(connection, "RETURN lower(input);")
     connection.execute(f"""
@@ -235,3 +330,17 @@ def test_unrelated_table_fails_no_insert(connection, writer, schema):
         INSERT INTO users VALUES ('hidden'); CREATE ROLE analyst_{schema};
         CREATE TABLE domains (name text); ALTER TABLE domains OWNER TO analyst_{schema}""")
     assert insert_user(writer, "new").error is None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/third_role_overload_admits_duplicate.md",
+)
+def test_overload_of_a_third_role_admits_no_duplicate(connection, writer, schema):
+    create_users(connection, "RETURN rtrim(input);", "varchar")
+    connection.execute(f"""
+        CREATE ROLE library_{schema};
+        CREATE FUNCTION rtrim(varchar) RETURNS text IMMUTABLE RETURN rtrim($1::text, '_');
+        ALTER FUNCTION rtrim(varchar) OWNER TO library_{schema}; INSERT INTO users VALUES ('a_')""")
+    assert insert_user(writer, "a").sqlstate in {"23505", "42501"}

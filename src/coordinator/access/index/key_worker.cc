@@ -20,6 +20,8 @@ extern "C" {
 #include "storage/latch.h"
 #include "storage/proc.h"
 #include "storage/shm_mq.h"
+#include "tsearch/ts_cache.h"
+#include "utils/guc.h"
 #include "utils/wait_event.h"
 }
 
@@ -233,7 +235,14 @@ class KeyWorker {
     context_ = CreateParallelContext("pg_mpp", "mpp_key_worker_main", 1);
     shm_toc_estimate_chunk(&context_->estimator, sizeof(SharedChannel));
     shm_toc_estimate_keys(&context_->estimator, 1);
+    // A worker restores the settings before it knows the session's temporary schema.
+    const int settings_level = NewGUCNestLevel();
+    if (std::string_view(TSCurrentConfig).starts_with("pg_temp")) {
+      set_config_option("default_text_search_config", nullptr, PGC_USERSET, PGC_S_SESSION,
+                        GUC_ACTION_SAVE, true, 0, false);
+    }
     InitializeParallelDSM(context_);
+    AtEOXact_GUC(false, settings_level);
     auto* channel = new (shm_toc_allocate(context_->toc, sizeof(SharedChannel))) SharedChannel;
     shm_toc_insert(context_->toc, kChannelKey, channel);
     shm_mq* request_queue = shm_mq_create(channel->request_queue, kQueueBytes);

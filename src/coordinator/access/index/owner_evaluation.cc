@@ -3,24 +3,18 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <span>
+#include <set>
 
 #include "coordinator/access/index/index_code.h"
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/access/index/omitted_overloads.h"
 #include "postgres/catalog_rows.h"
 #include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "catalog/namespace.h"
-#include "catalog/pg_namespace_d.h"
-#include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
-#include "optimizer/tlist.h"
 #include "tcop/tcopprot.h"
 #include "utils/acl.h"
-#include "utils/catcache.h"
-#include "utils/lsyscache.h"
-#include "utils/regproc.h"
 #include "utils/syscache.h"
 }
 
@@ -41,13 +35,17 @@ constexpr std::pair<const char*, const char*> kFixedSettings[] = {
     {"mpp.enable_query_pushdown", "off"}};
 
 struct Evaluation {
-  Oid owner_oid = InvalidOid;
-  std::string restricted_path;
+  // Of the table, and of the interpreted functions that its index has called.
+  std::set<Oid> code_owner_oids;
+  const char* restricted_path = nullptr;
   // The first one, even if a function has caught it.
   std::optional<Error> failure;
 };
 
 Evaluation* active_evaluation = nullptr;
+
+// A SET clause allocates another string, even if its text is the same.
+bool is_path_restricted() { return namespace_search_path == active_evaluation->restricted_path; }
 
 // Connections, rollbacks, resources, lock timeouts, operator intervention, I/O and old snapshots.
 bool is_interruption(std::string_view code) {
@@ -55,9 +53,12 @@ bool is_interruption(std::string_view code) {
   return std::ranges::any_of(kPrefixes, [&](auto prefix) { return code.starts_with(prefix); });
 }
 
-// A name that is not in the path, or a write in parallel mode.
+// A name that is not in the path, or a write in parallel mode. Without its schema, a name can also
+// be ambiguous, an unknown column or a syntax error.
 bool is_restriction(int code) {
-  return code == ERRCODE_UNDEFINED_FUNCTION || code == ERRCODE_UNDEFINED_OBJECT ||
+  return (ERRCODE_TO_CATEGORY(code) == ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION &&
+          is_path_restricted()) ||
+         code == ERRCODE_UNDEFINED_FUNCTION || code == ERRCODE_UNDEFINED_OBJECT ||
          code == ERRCODE_UNDEFINED_TABLE || code == ERRCODE_INSUFFICIENT_PRIVILEGE ||
          code == ERRCODE_INVALID_TRANSACTION_STATE;
 }
@@ -106,86 +107,22 @@ void note_server_error(void* /*argument*/) {
   pg_unreachable();
 }
 
-// The functions down to find_omitted_overload() are C-style code.
-bool is_converted_from(Oid type_oid, Node* argument) {
-  const Oid source_oid = exprType(strip_implicit_coercions(argument));
-  return type_oid != exprType(argument) &&
-         (type_oid == source_oid || type_oid == getBaseType(source_oid));
-}
-
-// Other roles must not be able to stop the table's writers.
-bool is_omitted_object(Oid schema_oid, Oid owner_oid) {
-  return schema_oid != PG_CATALOG_NAMESPACE && !isAnyTempNamespace(schema_oid) &&
-         has_privs_of_role(owner_oid, active_evaluation->owner_oid);
-}
-
-const char* find_omitted_operator(Oid operator_oid, List* arguments) {
-  if (operator_oid >= FirstNormalObjectId) return nullptr;
-  const char* description = nullptr;
-  CatCList* list = SearchSysCacheList1(OPERNAMENSP, CStringGetDatum(get_opname(operator_oid)));
-  for (CatCTup* member : std::span(list->members, list->n_members)) {
-    const auto& other = get_form<FormData_pg_operator>(&member->tuple);
-    if (is_omitted_object(other.oprnamespace, other.oprowner) &&
-        (is_converted_from(other.oprleft, as_node(linitial(arguments))) ||
-         is_converted_from(other.oprright, as_node(llast(arguments))))) {
-      description = format_operator(other.oid);
-    }
-  }
-  ReleaseCatCacheList(list);
-  return description;
-}
-
-const char* find_omitted_function(Oid function_oid, List* arguments) {
-  if (function_oid >= FirstNormalObjectId) return nullptr;
-  const char* description = nullptr;
-  CatCList* list =
-      SearchSysCacheList1(PROCNAMEARGSNSP, CStringGetDatum(get_func_name(function_oid)));
-  for (CatCTup* member : std::span(list->members, list->n_members)) {
-    const auto& other = get_form<FormData_pg_proc>(&member->tuple);
-    if (!is_omitted_object(other.pronamespace, other.proowner)) continue;
-    for (int position = 0; position < std::min<int>(other.pronargs, list_length(arguments));
-         ++position) {
-      if (is_converted_from(other.proargtypes.values[position],
-                            as_node(list_nth(arguments, position)))) {
-        description = format_procedure(other.oid);
-      }
-    }
-  }
-  ReleaseCatCacheList(list);
-  return description;
-}
-
-// Returns null, or an overload outside the path that takes an argument which `node` converts.
-const char* find_omitted_overload(Node* node) {
-  if (IsA(node, OpExpr) || IsA(node, DistinctExpr) || IsA(node, NullIfExpr))
-    return find_omitted_operator(as<OpExpr>(node)->opno, as<OpExpr>(node)->args);
-  if (const auto* test = as<ScalarArrayOpExpr>(node); IsA(node, ScalarArrayOpExpr))
-    return find_omitted_operator(test->opno, test->args);
-  if (const auto* test = as<RowCompareExpr>(node); IsA(node, RowCompareExpr)) {
-    for (int position = 0; position < list_length(test->opnos); ++position) {
-      List* arguments =
-          lappend(lappend(NIL, list_nth(test->largs, position)), list_nth(test->rargs, position));
-      if (const char* name = find_omitted_operator(list_nth_oid(test->opnos, position), arguments))
-        return name;
-    }
-  }
-  if (const auto* call = as<Aggref>(node); IsA(node, Aggref))
-    return find_omitted_function(call->aggfnoid, get_tlist_exprs(call->args, false));
-  if (const auto* call = as<FuncExpr>(node);
-      IsA(node, FuncExpr) && call->funcformat == COERCE_EXPLICIT_CALL) {
-    return find_omitted_function(call->funcid, call->args);
-  }
-  return nullptr;
+// C-style code. Other roles must not be able to stop the table's writers, or to learn from a
+// refusal which statements of a function the hidden rows reach.
+bool is_code_owner(Oid role_oid) {
+  return std::ranges::any_of(active_evaluation->code_owner_oids,
+                             [&](Oid owner_oid) { return has_privs_of_role(role_oid, owner_oid); });
 }
 
 }  // namespace
 
 void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<void()> evaluate) {
-  Evaluation evaluation{table->rd_rel->relowner};
+  const Oid owner_oid = table->rd_rel->relowner;
+  Evaluation evaluation{{owner_oid}};
   SetTempNamespaceState(InvalidOid, InvalidOid);
   // No code of the writer runs in this process, so it need not be able to SET ROLE to the owner.
-  SetUserIdAndSecContext(evaluation.owner_oid, SECURITY_RESTRICTED_OPERATION);
-  const RestrictedRoleScope role(evaluation.owner_oid, UserCode::kAllowed);
+  SetUserIdAndSecContext(owner_oid, SECURITY_RESTRICTED_OPERATION);
+  const RestrictedRoleScope role(owner_oid, UserCode::kAllowed);
   for (const auto& [name, value] : kFixedSettings) set_scoped_setting(name, value);
   evaluation.restricted_path = namespace_search_path;
   bool may_be_interrupted = true;
@@ -216,22 +153,23 @@ void check_owner_evaluation() {
 }
 
 // PostgreSQL does not inline such a function, which it would parse without a hook.
-bool is_evaluated_as_owner(Oid function_oid) {
-  return active_evaluation != nullptr && is_interpreted_function(function_oid);
+bool note_evaluated_function(Oid function_oid) {
+  if (active_evaluation == nullptr || !is_interpreted_function(function_oid)) return false;
+  HeapTuple function = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid));
+  if (function == nullptr) return true;
+  const Oid owner_oid = get_form<FormData_pg_proc>(function).proowner;
+  heap_freetuple(function);
+  call_cpp([&] { active_evaluation->code_owner_oids.insert(owner_oid); });
+  return true;
 }
 
-// Without citext's schema in the path, its values are compared as text, and no error occurs. The
-// keys of the new rows may be right nevertheless, so their verification does not suffice.
-void note_omitted_overloads(Query* query) {
-  if (active_evaluation == nullptr || active_evaluation->restricted_path != namespace_search_path)
-    return;
+void note_omitted_overloads(Query* query, const char* source) {
+  if (active_evaluation == nullptr || active_evaluation->failure || !is_path_restricted()) return;
   call_cpp([&] {
-    visit_descendants(query, [&](Node* node, Index) {
-      const char* overload = call_postgres([&] { return find_omitted_overload(node); });
-      if (overload == nullptr || active_evaluation->failure) return;
+    if (const char* overload = find_omitted_overload(query, source, is_code_owner)) {
       active_evaluation->failure = Error(sqlstate::kInsufficientPrivilege,
                                          fmt::format("{} is not in search_path", overload));
-    });
+    }
   });
 }
 

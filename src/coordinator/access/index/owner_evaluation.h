@@ -23,7 +23,8 @@ void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<v
 void check_owner_evaluation();
 
 // Stages of PostgreSQL's hooks, which do nothing outside evaluate_as_table_owner(). C-style code.
-bool is_evaluated_as_owner(Oid function_oid);
-void note_omitted_overloads(Query* query);
+// The first returns whether the function needs PostgreSQL's function hook.
+bool note_evaluated_function(Oid function_oid);
+void note_omitted_overloads(Query* query, const char* source);
 
 }  // namespace mpp
