@@ -51,6 +51,7 @@
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/changes/time_travel.h"
 #include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/query/executor/recheck_pruning.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/change_expansion.h"
 #include "coordinator/query/planning/ctid_conditions.h"
@@ -215,6 +216,7 @@ void start_executor(QueryDesc* query, int flags) {
     register_open_reader(*query);
     lock_checked_tables(*query->estate);
   });
+  disable_recheck_pruning(*query->estate);
   redirect_stored_rows(query);
   redirect_copied_rows(query);
 }
