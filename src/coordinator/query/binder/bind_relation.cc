@@ -28,11 +28,27 @@ namespace {
 // Fewer partitions keep scans of their own, each with its own statistics.
 constexpr int kMinMergedPartitionCount = 8;
 
+// ALTER TABLE skips a partition whose concurrent detachment is pending, and an older snapshot still
+// reads that partition. `map` has the number in `partition` of each column of `parent`.
+void check_partition_columns(Relation partition, Relation parent, const AttrMap& map) {
+  int unmapped_count = 0;
+  for (int index = 0; index < partition->rd_att->natts; ++index)
+    unmapped_count += TupleDescAttr(partition->rd_att, index)->attisdropped ? 0 : 1;
+  for (int index = 0; index < map.maplen; ++index) {
+    if (map.attnums[index] != InvalidAttrNumber &&
+        TupleDescAttr(partition->rd_att, map.attnums[index] - 1)->attgenerated ==
+            TupleDescAttr(parent->rd_att, index)->attgenerated)
+      --unmapped_count;
+  }
+  if (unmapped_count != 0) throw UnsupportedQuery("a partition with other columns than its parent");
+}
+
 // Returns null if each column of `parent` has the same number in `member`, which has no others.
 const AttrMap* map_attributes(Relation member, Relation parent) {
   if (member == parent) return nullptr;
   const AttrMap* map =
       call_postgres([&] { return build_attrmap_by_name(member->rd_att, parent->rd_att, false); });
+  if (member->rd_rel->relispartition) check_partition_columns(member, parent, *map);
   for (int index = 0; index < map->maplen; ++index) {
     if (map->attnums[index] != InvalidAttrNumber && map->attnums[index] != index + 1) return map;
   }
