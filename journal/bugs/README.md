@@ -14,6 +14,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [ALTER TABLE could not validate its rewritten rows](alter_type_row_validation.md)
 - [ANALYZE omitted some uncommitted changes from its row count](analyze_uncommitted_changes.md)
 - [A restarted standby with an apply delay was not promoted automatically](apply_delay_blocks_promotion.md)
+- [A duplicate committed when an index's function compared a `citext` array](array_overload_admits_duplicate.md)
 - [A long array took 400 bytes per element on every node](array_parameter_memory.md)
 - [A correlated min or max ignored its collation](as_of_extremum_collation.md)
 - [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
@@ -182,6 +183,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A commit removed an intact follower for a full disk or for its leader's damaged file](full_disks_remove_replicas.md)
 - [A node that restarted with a full disk never rejoined](full_node_never_rejoins.md)
 - [A function body called a revoked built-in function](function_body_execute_privilege.md)
+- [A duplicate committed when the owner of an index's function had an overload](function_owner_overload_admits_duplicate.md)
 - [A writer's function received hidden rows in place of a column](function_shadows_column.md)
 - [A function that read a view made a cursor refuse any changed setting](function_with_view_refuses_changed_setting.md)
 - [A prepared statement locks all partitions](generic_plan_locks_all_partitions.md)
@@ -312,6 +314,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A subquery in the select list lost the order of a window or of UNION ALL](order_below_scalar_subquery.md)
 - [A fault before the commit callback advanced the replication origin](origin_advances_before_commit_callback.md)
 - [Another role's query of an incremental view reads the tables](other_role_reads_view_tables.md)
+- [The search for omitted overloads refused correct functions](overload_rule_refuses_writes.md)
 - [A transaction's own rewrite changed its snapshots](own_rewrite_changes_snapshot.md)
 - [pg_prewarm and pg_visibility reported corruption](page_functions_report_corruption.md)
 - [Parallel apply deadlocked on every attempt](parallel_apply_deadlock_loop.md)
@@ -376,7 +379,9 @@ others, are the [known issues](../../README.md#known-issues).
 - [A queued read failed when a one-node cluster grew](queued_read_fails_after_growth.md)
 - [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
 - [A random filter on one table runs for each joined row](random_filter_above_join.md)
+- [A query misread a detaching partition with other columns than its parent](read_of_detaching_partition.md)
 - [A recheck missed the change of a nested statement](recheck_ignores_nested_change.md)
+- [After a concurrent update, an UPDATE stored NULL or skipped the row](recheck_prunes_wrong_partition.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
@@ -404,7 +409,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A repeated read told NaNs apart by their bits](repeated_read_compares_nan_bits.md)
 - [A read that moved to fewer nodes failed with 54M02](repeated_read_exceeds_exchange_limit.md)
 - [A repeated restore created an empty cluster](repeated_restore_creates_empty_cluster.md)
-- [A recovery across a split divided a round-robin table differently](repeated_split_divides_differently.md)
+- [A recovery across a split divided a round-robin table differently (open)](repeated_split_divides_differently.md)
 - [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
 - [A removed node that ran again displaced its successor](replaced_node_returns.md)
 - [INSERT ... SELECT stored rows twice](replanned_insert_duplicates_rows.md)
@@ -531,6 +536,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A committing session with a temporary table panicked when its postmaster died](temporary_schema_panics_at_exit.md)
 - [Temporary tables filled the list of snapshots for good](temporary_tables_fill_snapshot_list.md)
 - [A writer hung after the worker of its index check was terminated](terminated_key_worker_hangs_writer.md)
+- [A duplicate commits if an index's function relies on a third role's overload (open)](third_role_overload_admits_duplicate.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
 - [A timeout that an exception block handled failed the COMMIT](timeout_in_exception_block_fails_commit.md)
 - [A timeout in a savepoint failed the COMMIT](timeout_in_savepoint_fails_commit.md)
