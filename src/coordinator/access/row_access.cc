@@ -193,6 +193,35 @@ int64_t find_newest_version(RowCache& cache, int64_t locator) {
               "Identify the row by its key.");
 }
 
+[[noreturn]] void throw_repeated_change() {
+  throw Error(sqlstate::kFeatureNotSupported,
+              "WHERE CURRENT OF cannot change the same row of a distributed table twice", "",
+              "Identify the row by its key.");
+}
+
+// Returns the version of a cursor's row that `snapshot` sees, or `locator` if the row is deleted.
+// Other transactions can update the row unless the cursor's lock is at least FOR SHARE.
+int64_t find_current_version(RowCache& cache, int64_t locator, Snapshot snapshot) {
+  const bool is_visible = is_row_visible(cache, locator, snapshot);
+  const RowStatus status = cache.load_row(locator).result.status;
+  if (status == RowStatus::kSelfModified) throw_repeated_change();
+  if (is_visible || (status != RowStatus::kUpdated && status != RowStatus::kMoved)) return locator;
+
+  RowResult last = cache.read_last_version(locator);
+  while (last.status == RowStatus::kBlocked && settle_if_finished(last.gxid, locator))
+    last = cache.read_last_version(locator);
+  if (last.status == RowStatus::kSelfModified || is_own_transaction(last.creator_gxid))
+    throw_repeated_change();
+  if (last.status == RowStatus::kDeleted && last.origin != kInvalidRowId) return locator;
+  if (last.status == RowStatus::kOk || last.status == RowStatus::kBlocked) {
+    const int64_t last_locator = make_row_locator(get_locator_shard(locator), last.row_id);
+    if (is_row_visible(cache, last_locator, snapshot)) return last_locator;
+  }
+  // The row has left its shard, or `snapshot` sees a version between the first and the last.
+  throw Error(sqlstate::kSerializationFailure,
+              "could not serialize access due to concurrent update");
+}
+
 void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
   call_cpp([&] {
     RowCache& cache = get_row_cache(scan->rs_rd);
@@ -213,11 +242,8 @@ void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
     const auto [locator, replaced_table] =
         get_transaction_writes().event_rows.find_version(storage_id, cursor_locator);
     if (replaced_table) throw_outdated_snapshot(scan->rs_rd);
-    if (locator != cursor_locator) *item_pointer = make_item_pointer(locator);
-    if (cache.load_row(locator).result.status != RowStatus::kSelfModified) return;
-    throw Error(sqlstate::kFeatureNotSupported,
-                "WHERE CURRENT OF cannot change the same row of a distributed table twice", "",
-                "Identify the row by its key.");
+    const int64_t current_locator = find_current_version(cache, locator, scan->rs_snapshot);
+    if (current_locator != cursor_locator) *item_pointer = make_item_pointer(current_locator);
   });
 }
 
