@@ -102,6 +102,7 @@ class ChangeQueryBuilder {
       layout.assigned_key_columns = lappend_int(layout.assigned_key_columns, number);
       layout.is_key_input_assigned |=
           TupleDescAttr(RelationGetDescr(target_), number - 1)->attgenerated == '\0' ||
+          bms_is_member(number - FirstLowInvalidHeapAttributeNumber, get_updated_columns()) ||
           has_assigned_input(number);
     }
     if (has_action(RowAction::kUpdate) &&
@@ -181,13 +182,18 @@ class ChangeQueryBuilder {
     return complete_row;
   }
 
+  // The columns in SET clauses, offset by FirstLowInvalidHeapAttributeNumber.
+  [[nodiscard]] const Bitmapset* get_updated_columns() const {
+    const RTEPermissionInfo* permissions = getRTEPermissionInfo(
+        statement_.rteperminfos, rt_fetch(statement_.resultRelation, statement_.rtable));
+    return permissions->updatedCols;
+  }
+
   // Precondition: the attribute `number` is generated.
   [[nodiscard]] bool has_assigned_input(int number) const {
     Bitmapset* inputs = nullptr;
     pull_varattnos(build_column_default(target_, number), 1, &inputs);
-    const RTEPermissionInfo* permissions = getRTEPermissionInfo(
-        statement_.rteperminfos, rt_fetch(statement_.resultRelation, statement_.rtable));
-    return bms_overlap(inputs, permissions->updatedCols);
+    return bms_overlap(inputs, get_updated_columns());
   }
 
   // As in PostgreSQL, an update keeps a generated column unless it assigns one of its inputs. A row
