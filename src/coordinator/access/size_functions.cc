@@ -101,6 +101,7 @@ uint64_t count_past_blocks(Relation relation) {
     return 0;
   }
   if (table == describe_table(relation)) return 0;
+  note_locator_reads({&table->schema.storage_id, 1}, {}, *get_shard_map());
   return measure_table(*table, ReplicaSelection::kOnePerShard).ctid_block_count;
 }
 
