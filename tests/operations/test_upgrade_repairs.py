@@ -51,6 +51,23 @@ def test_relpages_covers_the_new_ctids(upgraded):
         assert upgraded.fetch_value(query) == 100000
 
 
+def test_locked_table_does_not_prevent_the_repair_of_relpages(upgraded):
+    upgraded.settings["max_prepared_transactions"] = "10"
+    start_previous_release(upgraded, release=RELEASE)
+    for table in ("earlier", "locked", "later"):
+        upgraded.execute(f"CREATE TABLE {table} AS SELECT generate_series(1, 100000) AS id")
+        upgraded.execute(f"ANALYZE {table}")
+    upgraded.execute("BEGIN; LOCK locked IN SHARE MODE; PREPARE TRANSACTION 'holder'")
+    run_previous_mppctl(upgraded, "stop", release=RELEASE)
+    warnings = run_mppctl("start", "--dir", upgraded.directory).stderr
+    assert "run ANALYZE" in warnings
+    assert "DO $$" not in warnings
+    for table in ("earlier", "later"):
+        query = f"""SELECT count(*) FROM {table} WHERE ctid <
+            (SELECT format('(%s,0)', relpages)::tid FROM pg_class WHERE relname = '{table}')"""
+        assert upgraded.fetch_value(query) == 100000
+
+
 def check_source_outlives_its_clone(cluster, expected_totals):
     cluster.execute("DROP TABLE scratch")
     cluster.execute("VACUUM")

@@ -120,3 +120,17 @@ def test_database_that_is_created_during_the_update_is_updated(hosts):
     query = "SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'"
     with psycopg.connect(address, dbname="warehouse", password=hosts.password) as connection:
         assert connection.execute(query).fetchall() == hosts.execute(query) != [("0.3.0",)]
+
+
+def test_attachment_after_a_promotion_repairs_relpages(hosts):
+    hosts.execute("CREATE TABLE events AS SELECT generate_series(1, 100000) AS id")
+    hosts.execute("ANALYZE events")
+    restart_server(hosts, hosts.standby, BIN_DIRECTORY)
+    hosts.wait_for_attachment()
+    hosts.coordinator.kill()
+    hosts.promote()
+    hosts.run("attach-standby", hosts.standby)
+    query = """SELECT count(*) FROM events WHERE ctid <
+        (SELECT format('(%s,0)', relpages)::tid FROM pg_class WHERE relname = 'events')"""
+    with hosts.connect() as connection:
+        assert connection.execute(query).fetchall() == [(100000,)]

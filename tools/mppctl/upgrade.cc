@@ -81,24 +81,33 @@ constexpr char kSequenceRepairStatement[] = R"(
     END LOOP;
   END $$)";
 
-// In releases up to 0.3.0, relpages did not cover the ctids.
+// In releases up to 0.3.0, relpages did not cover the ctids. Fails for locked tables only after it
+// has repaired the others, and waits long enough to cancel autovacuum only until the first timeout.
 constexpr char kPageCountRepairStatement[] = R"(
   DO $$
   DECLARE
     class record;
     page_count integer;
+    locked_table regclass;
   BEGIN
     FOR class IN
       SELECT pg_class.oid, nspname::text, relname::text, relpages FROM pg_class
       JOIN pg_am ON pg_am.oid = relam JOIN pg_namespace ON pg_namespace.oid = relnamespace
       WHERE amname = 'mpp' AND relpages > 0 AND relpersistence <> 't'
     LOOP
-      page_count := least(coalesce(mpp.pg_relation_size(class.oid), 0) / 8192, 2147483647);
-      CONTINUE WHEN page_count <= class.relpages;
-      PERFORM pg_restore_relation_stats('schemaname', class.nspname, 'relname', class.relname,
-                                        'relpages', page_count);
+      BEGIN
+        PERFORM set_config('lock_timeout', CASE WHEN locked_table IS NULL THEN '2s' ELSE '10ms' END, true);
+        page_count := least(coalesce(mpp.pg_relation_size(class.oid), 0) / 8192, 2147483647);
+        IF page_count > class.relpages THEN
+          PERFORM pg_restore_relation_stats('schemaname', class.nspname, 'relname', class.relname,
+                                            'relpages', page_count);
+        END IF;
+      EXCEPTION WHEN lock_not_available THEN
+        locked_table := class.oid;
+      END;
       COMMIT;
     END LOOP;
+    IF locked_table IS NOT NULL THEN RAISE 'table % is locked', locked_table; END IF;
   END $$)";
 constexpr std::chrono::seconds kPageCountRepairTimeout{15};
 
@@ -150,12 +159,14 @@ void update_extension(Connection& connection, Clock::time_point deadline,
 
 // A table that is locked or unavailable must not fail the start because of its statistics.
 void repair_page_counts(Connection& connection) {
+  const std::string database = connection.fetch_value("SELECT current_database()");
   try {
     update_extension(connection, Clock::now() + kPageCountRepairTimeout, kPageCountRepairStatement);
-  } catch (const std::runtime_error& error) {
+  } catch (const std::runtime_error&) {
     fmt::print(stderr,
-               "Warning: run ANALYZE before a client reads ctid blocks up to relpages: {}\n",
-               error.what());
+               "Warning: a table in database \"{}\" is locked or unavailable; run ANALYZE there "
+               "before a client reads ctid blocks up to relpages.\n",
+               database);
   }
 }
 
@@ -400,8 +411,10 @@ void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& 
   // Any database may be left over from a failed command, whichever version "postgres" has.
   visit_databases(config, node, true, [&](Connection& connection) {
     if (connection.fetch_value(
-            "SELECT extversion FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'") == "0.3.0")
-      update_extension(connection, deadline, "SELECT");
+            "SELECT extversion FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'") != "0.3.0")
+      return;
+    update_extension(connection, deadline, "SELECT");
+    repair_page_counts(connection);
   });
 }
 
