@@ -29,4 +29,5 @@ def test_first_block_is_complete_or_refused(connection, query):
         CREATE FUNCTION read_first() RETURNS TABLE (address tid) STABLE LANGUAGE sql
             AS 'SELECT ctid FROM events LIMIT 1000'""")
     outcome = capture_outcome(connection, QUERIES[query])
-    assert outcome.sqlstate == "0A000" or outcome.rows == [("200",)]
+    is_refused = outcome.sqlstate == "0A000" and query != "control_next_block"
+    assert is_refused or outcome.rows == [("200",)]
