@@ -258,7 +258,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Restored nodes confirmed the original cluster's standby](leftover_standby_after_restore.md)
 - [XX000 for a write to a detaching partition with other columns than its parent](load_into_detaching_partition.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
-- [A test of partition locks failed now and then](lock_test_races_with_maintenance.md)
+- [Three tests failed now and then](lock_test_races_with_maintenance.md)
 - [One unrepairable file kept all tables of its shard at one copy](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)

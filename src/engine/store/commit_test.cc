@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "engine/store/test_node.h"
 
 namespace mpp {
@@ -12,10 +14,15 @@ TEST_F(CommitTest, OneFlushServesManyVotes) {
   const size_t flush_count = disk.get_flush_count();
   for (const auto& each : transactions)
     request_ids.push_back(send_request(PrepareTransaction{each, {{replica, 1}}}));
+  // A vote may have queued behind its write, on another thread. The next request of its transaction
+  // is answered after it, and without the main thread, which flushes.
+  for (const auto& each : transactions) {
+    const uint64_t request_id = send_request(FlushBufferedRows{each, schema.storage_id});
+    while (!has_reply(request_id)) std::this_thread::yield();
+  }
   EXPECT_FALSE(has_reply(request_ids.front()));
   for (const uint64_t request_id : request_ids) await_reply<PrepareTransactionReply>(request_id);
-  // The last vote may have queued behind its write, and missed the first flush.
-  EXPECT_LE(disk.get_flush_count(), flush_count + 2);
+  EXPECT_EQ(disk.get_flush_count(), flush_count + 1);
 }
 
 TEST_F(CommitTest, VoteSurvivesCrashAndReaderAsksForOutcome) {
