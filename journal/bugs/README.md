@@ -22,6 +22,8 @@ others, are the [known issues](../../README.md#known-issues).
 - [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
 - [The new `attach-standby` could not attach a standby to a coordinator of 0.3.0](attach_standby_beside_previous_coordinator.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
+- [An upgrade left relpages low after a promotion or behind a locked table](attachment_keeps_low_relpages.md)
+- [ATTACH PARTITION is refused beside a locking cursor that has rechecked a row (open)](attachment_refused_after_recheck.md)
 - [`attach-standby` denied that the coordinator was replaced, right after a promotion](attachment_right_after_promotion.md)
 - [An automatic snapshot outlived the extension](automatic_snapshot_outlives_extension.md)
 - [A backlog sustained an overload](backlog_sustains_overload.md)
@@ -94,6 +96,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A client that assumes a heap's offsets can miss rows (open)](ctid_offsets_of_heap.md)
 - [An extraction by ranges of ctid blocks missed most rows](ctid_ranges_miss_rows.md)
 - [A walk over ctid blocks that no statement shows missed rows](ctid_tested_outside_statement.md)
+- [WHERE CURRENT OF changed no row after another transaction's update](current_of_skips_updated_row.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [`currtid2` does not follow a row's update](currtid_misses_updated_row.md)
 - [A cursor failed after its view was dropped](cursor_after_drop_view.md)
@@ -115,6 +118,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A damaged small segment made its whole node unusable](damaged_small_segment.md)
 - [A damaged storage id made DROP DATABASE erase another database's retained rows](damaged_storage_id_drops_retained_rows.md)
 - [Functions without a collation used the nodes' locale](database_locale.md)
+- [A bulk upsert that assigned DEFAULT to a generated key took too weak a lock](default_generated_key_misses_lock.md)
 - [A deferrable key was accepted and checked at once](deferrable_using_index.md)
 - [A source that locks rows was evaluated twice](deferred_row_locking_source.md)
 - [Autovacuum leaked the rows of an orphaned temporary table](deferred_temporary_storage.md)
@@ -345,6 +349,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A series was expanded although only its first rows were read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
 - [A walk over the blocks of a snapshot missed rows after a rewrite](past_block_walk.md)
+- [A walk over the blocks of a snapshot missed rows across a split](past_block_walk_spans_split.md)
 - [A past GROUP BY relied on a newer primary key](past_group_by_uses_newer_key.md)
 - [A past read had NULL in a column whose domain had lost its default](past_read_after_dropped_domain_default.md)
 - [A PL/pgSQL assignment could write under mpp.read_as_of](past_read_allows_assignment_writes.md)
@@ -382,6 +387,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A query misread a detaching partition with other columns than its parent](read_of_detaching_partition.md)
 - [A recheck missed the change of a nested statement](recheck_ignores_nested_change.md)
 - [After a concurrent update, an UPDATE stored NULL or skipped the row](recheck_prunes_wrong_partition.md)
+- [A recheck read the correlated CTE of another row](recheck_reads_cte_of_other_row.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
@@ -520,6 +526,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [mppctl took a missing answer for a safe one](stop_proceeds_without_its_check.md)
 - [A joint rollback to before a resize lost commits while the added or formerly drained node was down](stopped_node_of_later_resize.md)
 - [Autovacuum runs a function of a copy's column type as the superuser](storage_analysis_runs_as_superuser.md)
+- [A heap's ctid can be refused beside a distributed table's (open)](stored_heap_ctid_refused.md)
 - [Wrong rows of 0.3.0's views survive the upgrade](stored_view_rows_stay_wrong.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
 - [A subplan computed rows and columns that its reader excludes (open)](subplan_computes_unused_column.md)
@@ -546,6 +553,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [One TRUNCATE of partitions of two sources invalidated a view](truncation_of_two_sources_invalidates_view.md)
 - [Statements fail while no connected nodes have every shard (open)](two_cut_links_fail_statements.md)
 - [A two-phase subscription stalled at its first prepared transaction (open)](two_phase_subscription_stalls.md)
+- [The search for omitted overloads missed a typed literal and sort operators (open)](typed_literal_admits_duplicate.md)
 - [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)

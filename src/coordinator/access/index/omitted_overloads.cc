@@ -132,11 +132,12 @@ class OverloadSearch {
         [&](const char* prefix) { return absl::StartsWithIgnoreCase(get_text(location), prefix); });
   }
 
-  // A constant counts as an untyped literal unless it is a number.
+  // A constant of a built-in type counts as an untyped literal unless it is a number.
   Oid get_source_type(Node* argument) const {
     argument = strip_implicit_coercions(argument);
     if (IsA(argument, CollateExpr)) return get_source_type(as_node(as<CollateExpr>(argument)->arg));
-    if (!IsA(argument, Const)) return exprType(argument);
+    if (!IsA(argument, Const) || exprType(argument) >= FirstNormalObjectId)
+      return exprType(argument);
     const std::string_view text = get_text(as<Const>(argument)->location);
     const bool is_number =
         !text.empty() && (absl::ascii_isdigit(text[0]) || text[0] == '-' || text[0] == '.');
