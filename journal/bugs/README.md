@@ -128,6 +128,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A view that can store no rows keeps its base from 0.3.0](dependent_view_keeps_base.md)
 - [Partition DDL deadlocked because of a copy or view](detach_deadlocks_with_advance.md)
 - [DETACH PARTITION failed for a table with two referencing tables](detach_with_two_foreign_keys.md)
+- [A detached standby that has missed a resize is promoted by rolled-back voters (open)](detached_standby_skips_required_node.md)
 - [detach-standby returned before the coordinator served](detachment_returns_before_serving.md)
 - [approx_count_distinct was 45% too high for packed pairs](distinct_count_of_packed_pairs.md)
 - [SELECT DISTINCT with ORDER BY fails for citext and ltree](distinct_order_of_citext.md)
