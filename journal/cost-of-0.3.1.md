@@ -1,6 +1,6 @@
 # The cost of the correctness fixes in 0.3.1
 
-Release 0.3.0 (`5f47ec17`) ran against `253895ef`, a development commit of 0.3.1. [A later commit](#a-later-commit) had a shorter comparison.
+Release 0.3.0 (`5f47ec17`) ran against `253895ef`, a development commit of 0.3.1. [Later commits](#a-later-commit) had shorter comparisons.
 Two figures are worse than 0.3.0's range: **a join with a foreign table takes 29 times as long**, and **the commit p99
 with views is 61 ms instead of 42 ms**. The median rates of reports, transfers and lookups are within that range or above it.
 
@@ -83,3 +83,14 @@ times. Every check passed. The medians of the reports are 11% lower, but the bes
 | A cursor over 10 million rows, with `psql` (s) | 6.9; 7.0; 8.7 | 11.1; 6.9; 7.5 | 1.07 | Inside |
 | The same rows with `SELECT` (s) | 5.3; 5.5; 5.9 | 7.8; 5.0; 5.4 | 0.99 | Inside |
 | Transfers a second (first sample) | 2,497; 1,065; 1,764 | 1,043; 2,792; 2,728 | 1.55 | Better |
+
+`59d8125b` ran only the main job, for 20 s, with a new load before each of its two parts. Every check passed. The host was noisy again, so the table has the seconds
+that each run's cores waited for it. The two undisturbed runs are equal on base tables, and 0.3.1's is 7% slower with views; one pair does not establish that.
+
+| | 0.3.0 | `59d8125b` | Ratio of medians |
+|---|---|---|---|
+| Wait for the host (s) | 0.1; 23; 20 | 71; 43; 0.3 | |
+| Base tables: thousands of reports an hour | 1,723; 1,252; 1,276 | 1,116; 1,216; 1,724 | 0.95 |
+| Base tables: commit p99 (ms) | 32.8; 35.0; 34.9 | 48.5; 36.7; 35.5 | 1.05 |
+| Views: thousands of reports an hour | 3,760; 2,679; 3,735 | 2,606; 2,507; 3,495 | 0.70 |
+| Views: commit p99 (ms) | 47.7; 43.7; 40.6 | 44.4; 55.3; 46.2 | 1.06 |
