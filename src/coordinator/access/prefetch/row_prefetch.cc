@@ -187,6 +187,7 @@ class RowLockPrefetcher : public Prefetcher {
 
   void prepare_row(size_t row_index) override {
     const PendingRow& row = rows_[row_index];
+    if (row.is_local && plan_.consumed_row_count > 0) --plan_.consumed_row_count;
     if (row.table == nullptr) return;
     if (!plan_.locks_ahead || (are_rows_locked_ && has_cached_lock(row)))
       return read_missing_rows(row_index);
