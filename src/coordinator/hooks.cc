@@ -13,6 +13,7 @@
 #include "coordinator/access/page_functions.h"
 #include "coordinator/access/path_restriction.h"
 #include "coordinator/access/prefetch/plan_effects.h"
+#include "coordinator/access/prefetch/recheck_plan.h"
 #include "coordinator/access/prefetch/row_prefetch.h"
 #include "coordinator/access/prefetch/target_join_order.h"
 #include "coordinator/access/size_functions.h"
@@ -215,6 +216,7 @@ void start_executor(QueryDesc* query, int flags) {
     check_conversions_are_visible(*query->estate);
     register_open_reader(*query);
     lock_checked_tables(*query->estate);
+    isolate_rechecks(*query->estate, query->planstate);
   });
   disable_recheck_pruning(*query->estate);
   redirect_stored_rows(query);

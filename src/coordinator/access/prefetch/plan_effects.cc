@@ -66,16 +66,6 @@ Effect find_custom_scan_effect(const CustomScan& scan, EffectFinder find_effect)
              : Effect::kAny;
 }
 
-// EvalPlanQual does not compute a correlated CTE again. It reads the rows that the statement has
-// stored last, which must therefore be those of the rechecked row.
-bool is_shared_with_recheck(const CteScanState& scan) {
-  const PlannedStmt& statement = *scan.ss.ps.state->es_plannedstmt;
-  const bool may_recheck =
-      statement.rowMarks != NIL || statement.hasModifyingCTE ||
-      (statement.commandType != CMD_SELECT && statement.commandType != CMD_INSERT);
-  return may_recheck && !bms_is_empty(scan.cteplanstate->plan->extParam);
-}
-
 // Excludes the target list and the filter. The planner puts no volatile function into an index
 // condition, a hash or merge key, or a parameter of Memoize.
 Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_strongest_effect) {
@@ -87,6 +77,7 @@ Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_stronge
     case T_BitmapHeapScan:
     case T_BitmapIndexScan:
     case T_BitmapOr:
+    case T_CteScan:
     case T_Group:
     case T_Hash:
     case T_IncrementalSort:
@@ -112,8 +103,6 @@ Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_stronge
     case T_MergeJoin:
     case T_NestLoop:
       return find_expression_effect({as<Join>(plan)->joinqual}, find_effect);
-    case T_CteScan:
-      return is_shared_with_recheck(*as<CteScanState>(node)) ? Effect::kAny : Effect::kNone;
     case T_CustomScan:
       return find_custom_scan_effect(*as<CustomScan>(plan), find_effect);
     case T_ForeignScan:
@@ -170,6 +159,15 @@ std::vector<PlanState*> list_children(PlanState* node) {
   std::vector<PlanState*> children = {outerPlanState(node), innerPlanState(node)};
   std::erase(children, nullptr);
   return children;
+}
+
+std::vector<PlanState*> list_plan_nodes(const EState& executor, PlanState* root) {
+  std::vector<PlanState*> nodes = {root};
+  foreach_ptr(PlanState, subplan, executor.es_subplanstates) nodes.push_back(subplan);
+  std::erase(nodes, nullptr);
+  for (size_t index = 0; index < nodes.size(); ++index)
+    std::ranges::copy(list_children(nodes[index]), std::back_inserter(nodes));
+  return nodes;
 }
 
 bool is_table_append(const AppendState& append) {

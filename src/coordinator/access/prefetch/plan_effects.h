@@ -8,6 +8,7 @@
 #include "coordinator/query/analysis/function_properties.h"
 
 struct AppendState;
+struct EState;
 struct ModifyTableState;
 struct PlanState;
 struct RelationData;
@@ -16,6 +17,9 @@ namespace mpp {
 
 // Excludes subplans.
 std::vector<PlanState*> list_children(PlanState* node);
+
+// Returns the nodes at or below `root`, and those of all subplans of `executor`.
+std::vector<PlanState*> list_plan_nodes(const EState& executor, PlanState* root);
 
 // Returns whether the children scan the partitions or descendants of one table, as opposed to the
 // branches of a UNION ALL.
