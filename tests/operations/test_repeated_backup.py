@@ -1,4 +1,4 @@
-"""A repeated backup reports success only if each part on a node has its copy of the manifest."""
+"""A repeated backup reports success only if all parts have their files and the manifest."""
 
 import pytest
 from test_backup import back_up, backup_root, create_amounts  # noqa: F401
@@ -78,3 +78,27 @@ def test_repeated_backup_awaits_the_backend_of_a_killed_one(start_cluster, backu
         node.disarm_all_faults()
         assert repetition.wait() == 0
     assert (backup / "data0/manifest.json").read_text() == (backup / "manifest.json").read_text()
+
+
+@pytest.mark.parametrize("options", [(), ("--on-nodes",)])
+def test_repeated_backup_checks_its_own_files(start_cluster, backup_root, options):  # noqa: F811
+    cluster, backup = start_cluster(1), backup_root / "backup"
+    create_amounts(cluster, "amounts")
+    back_up(cluster, backup, *options)
+    # This is the state of a command that is killed after it has written the manifest.
+    (backup / "unfinished_backup").touch()
+    paths = [backup / "coordinator/global/pg_control", backup / "password"]
+    if not options:
+        paths.append(next(backup.glob("data0/*/*.segment")))
+    for path in paths:
+        content = path.read_bytes()
+        for damaged_content in (None, content[:-1], bytes([content[0] ^ 1]) + content[1:]):
+            path.unlink(missing_ok=True)
+            if damaged_content is not None:
+                path.write_bytes(damaged_content)
+            result = back_up(cluster, backup, *options, check=False)
+            assert result.returncode != 0
+            assert f'the backup is incomplete: file "{path}"' in result.stderr
+        path.write_bytes(content)
+    back_up(cluster, backup, *options)
+    run_mppctl("verify-backup", "--from", backup)

@@ -498,8 +498,9 @@ void back_up_cluster(const Options& options) {
     const FileDescriptor marker(marker_path, O_WRONLY);
     lock_marker(marker);
     const Manifest manifest = read_manifest(output_directory);
-    return finish_backup(config, output_directory, manifest,
-                         manifest.are_parts_on_nodes || options.is_backup_on_nodes);
+    const bool are_parts_on_nodes = manifest.are_parts_on_nodes || options.is_backup_on_nodes;
+    verify_local_files(output_directory, manifest, are_parts_on_nodes);
+    return finish_backup(config, output_directory, manifest, are_parts_on_nodes);
   }
   FailedSources failed_sources;
   std::optional<Backup> backup;

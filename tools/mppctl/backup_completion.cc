@@ -21,8 +21,8 @@ class IncompletePart : public std::runtime_error {
  public:
   explicit IncompletePart(const std::string& path)
       : std::runtime_error(fmt::format(
-            "the backup is incomplete: file \"{}\" has been lost or changed since its node wrote "
-            "it; take a new backup",
+            "the backup is incomplete: file \"{}\" has been lost or changed since it was written; "
+            "take a new backup",
             path)) {}
 };
 
@@ -67,6 +67,17 @@ void lock_part_directory(Connection& node, const fs::path& part_directory) {
       "AND (classid, objid, objsubid) = ($1::oid, hashtext($2)::oid, 2)",
       key);
   node.fetch_bytes("SELECT pg_advisory_lock($1::integer, hashtext($2))", key);
+}
+
+void verify_local_files(const fs::path& output_directory, const Manifest& manifest,
+                        bool are_parts_on_nodes) {
+  for (const auto& [name, summary] : manifest.files) {
+    const fs::path part = *fs::path(name).begin();
+    if (are_parts_on_nodes && part != kBackupCoordinatorName && part != kBackupPasswordName)
+      continue;
+    const fs::path path = output_directory / name;
+    if (!fs::exists(path) || mpp::summarize_file(path) != summary) throw IncompletePart(path);
+  }
 }
 
 void finish_backup(const ClusterConfig& config, const fs::path& output_directory,

@@ -17,6 +17,10 @@ std::optional<Account> find_owner_account(const fs::path& path);
 // backend, waits for its exit, and keeps the lock for the session.
 void lock_part_directory(Connection& node, const fs::path& part_directory);
 
+// Throws if a file that an earlier command wrote on this machine differs from the manifest.
+void verify_local_files(const fs::path& output_directory, const Manifest& manifest,
+                        bool are_parts_on_nodes);
+
 // Checks that the parts on the nodes still have their files, gives each a copy of the manifest, and
 // removes the marker.
 void finish_backup(const ClusterConfig& config, const fs::path& output_directory,
