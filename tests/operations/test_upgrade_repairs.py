@@ -67,6 +67,10 @@ def test_locked_table_does_not_prevent_the_repair_of_relpages(upgraded):
             (SELECT format('(%s,0)', relpages)::tid FROM pg_class WHERE relname = '{table}')"""
         assert upgraded.fetch_value(query) == 100000
 
+    upgraded.execute("ROLLBACK PREPARED 'holder'")
+    assert "run ANALYZE" not in run_mppctl("start", "--dir", upgraded.directory).stderr
+    assert upgraded.fetch_value(query.replace("later", "locked")) == 100000
+
 
 def check_source_outlives_its_clone(cluster, expected_totals):
     cluster.execute("DROP TABLE scratch")

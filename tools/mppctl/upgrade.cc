@@ -17,7 +17,8 @@ namespace mppctl {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
-// Exists in the coordinator's data directory from an update until its referenced tables are logged.
+// Exists in the coordinator's data directory from an update until its referenced tables are logged,
+// and relpages is repaired.
 constexpr char kConversionMarkerName[] = "mpp_pending_conversion";
 // Part of the error of mpp.make_referenced_tables_logged() whose cause the operator must remove.
 constexpr char kPermanentConversionFailure[] = "cannot become logged:";
@@ -158,15 +159,19 @@ void update_extension(Connection& connection, Clock::time_point deadline,
 }
 
 // A table that is locked or unavailable must not fail the start because of its statistics.
-void repair_page_counts(Connection& connection) {
+bool try_repair_page_counts(Connection& connection) {
   const std::string database = connection.fetch_value("SELECT current_database()");
   try {
     update_extension(connection, Clock::now() + kPageCountRepairTimeout, kPageCountRepairStatement);
+    return true;
   } catch (const std::runtime_error&) {
-    fmt::print(stderr,
-               "Warning: a table in database \"{}\" is locked or unavailable; run ANALYZE there "
-               "before a client reads ctid blocks up to relpages.\n",
-               database);
+    fmt::print(
+        stderr,
+        "Warning: a table in database \"{}\" is locked or unavailable; run ANALYZE there, or "
+        "\"mppctl start\" beside the coordinator, before a client reads ctid blocks up to "
+        "relpages.\n",
+        database);
+    return false;
   }
 }
 
@@ -414,7 +419,8 @@ void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& 
             "SELECT extversion FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'") != "0.3.0")
       return;
     update_extension(connection, deadline, "SELECT");
-    repair_page_counts(connection);
+    // The next "mppctl start" of that server repeats this.
+    try_repair_page_counts(connection);
   });
 }
 
@@ -427,7 +433,7 @@ void make_referenced_tables_logged(const ClusterConfig& config, const Server& se
     try {
       update_extension(connection, Clock::now() + options.get_timeout(),
                        "SELECT mpp.make_referenced_tables_logged()");
-      repair_page_counts(connection);
+      is_complete &= try_repair_page_counts(connection);
     } catch (const std::runtime_error& error) {
       // The cause cannot be removed from a backup. The referencing table refuses writes meanwhile.
       if (!options.is_restoring) throw;

@@ -46,8 +46,8 @@ bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Optio
                     LaunchContext context);
 
 // After an update of the coordinator's extension, converts the unlogged heap tables that
-// distributed tables reference. Throws if one cannot become logged; the next call then repeats the
-// conversion.
+// distributed tables reference, and repairs relpages. Throws if a table cannot become logged. The
+// next call repeats both steps unless both have succeeded.
 void make_referenced_tables_logged(const ClusterConfig& config, const Server& server,
                                    const Options& options);
 
