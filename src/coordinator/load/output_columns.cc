@@ -17,6 +17,7 @@ extern "C" {
 #include "nodes/makefuncs.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/jsonfuncs.h"
 #include "utils/lsyscache.h"
 }
 
@@ -58,15 +59,36 @@ Expr* make_to_json_call(Node* argument) {
                                COERCE_EXPLICIT_CALL));
 }
 
-// An array that JSON's arrays cannot represent becomes a string with its text. Such a text starts
-// with bounds, or is that of a vector, or has JSON elements and a second dimension or a JSON null.
+// to_json() applies a type's cast to json, as that of hstore, whose result the type's input
+// function does not read. Such elements are replaced by their texts.
+Node* bypass_json_cast(Oid element_oid, Node* array) {
+  JsonTypeCategory category = JSONTYPE_NULL;
+  Oid function_oid = InvalidOid;
+  json_categorize_type(element_oid, /*is_jsonb=*/false, &category, &function_oid);
+  if (category != JSONTYPE_CAST) return array;
+  CaseTestExpr* element = makeNode(CaseTestExpr);
+  element->typeId = element_oid;
+  element->typeMod = -1;
+  ArrayCoerceExpr* texts = makeNode(ArrayCoerceExpr);
+  texts->arg = as<Expr>(array);
+  texts->elemexpr = as<Expr>(make_text_cast(as_node(element)));
+  texts->resulttype = TEXTARRAYOID;
+  texts->resulttypmod = -1;
+  texts->resultcollid = C_COLLATION_OID;
+  return as_node(texts);
+}
+
+// An array that JSON's arrays cannot represent becomes a string with its text. Such a text lacks
+// the leading brace, because it has bounds or is that of a vector, or it has JSON elements and a
+// second dimension or a JSON null.
 // Elements that are arrays, through a domain, would be taken for a second dimension.
 Expr* make_json_conversion(Oid type_oid, Node* argument) {
   if (!type_is_array_domain(type_oid)) return make_to_json_call(argument);
   const Oid element_oid = getBaseType(get_base_element_type(type_oid));
   if (type_is_array(element_oid)) return make_to_json_call(make_text_cast(argument));
-  const char* pattern =
-      element_oid == JSONOID || element_oid == JSONBOID ? R"(^[^{]|^\{\{|"\s*null\s*")" : "^[^{]";
+  const char* pattern = element_oid == JSONOID || element_oid == JSONBOID
+                            ? R"(^$|^[^{]|^\{\{|"\s*null\s*")"
+                            : R"(^$|^[^{])";
   Const* regex =
       makeConst(TEXTOID, -1, C_COLLATION_OID, -1, CStringGetTextDatum(pattern), false, false);
   Node* text = make_text_cast(argument);
@@ -77,7 +99,7 @@ Expr* make_json_conversion(Oid type_oid, Node* argument) {
   CaseExpr* result = makeNode(CaseExpr);
   result->casetype = JSONOID;
   result->args = lappend(NIL, branch);
-  result->defresult = make_to_json_call(argument);
+  result->defresult = make_to_json_call(bypass_json_cast(element_oid, argument));
   return as<Expr>(result);
 }
 
