@@ -28,7 +28,9 @@ enum class TargetType : uint8_t {
   kJson,
   kReal,
   kDate,
-  kTime
+  kTime,
+  // The integers and money, whose input has no exponent.
+  kFixedPoint
 };
 
 struct TargetColumn {

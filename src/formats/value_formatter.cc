@@ -8,6 +8,7 @@
 #include <fmt/compile.h>
 #include <nlohmann/json.hpp>
 
+#include <charconv>
 #include <cmath>
 
 #include "common/error.h"
@@ -70,6 +71,7 @@ bool can_convert(ArrowType::type id, TargetType target) {
   switch (target) {
     case TargetType::kOther:
     case TargetType::kJson:
+    case TargetType::kFixedPoint:
       return true;
     case TargetType::kReal:
     case TargetType::kDouble:
@@ -234,7 +236,14 @@ class ValueFormatter {
   bool append_float(T value, const TargetColumn& target) {
     if (std::isfinite(value)) {
       const size_t offset = output_.size();
-      fmt::format_to(std::back_inserter(output_), FMT_COMPILE("{}"), value);
+      if (target.type == TargetType::kFixedPoint) {
+        // A whole number gets its exact digits. The smallest double needs 327 characters.
+        char text[384];
+        output_.append(text,
+                       std::to_chars(text, std::end(text), value, std::chars_format::fixed).ptr);
+      } else {
+        fmt::format_to(std::back_inserter(output_), FMT_COMPILE("{}"), value);
+      }
       replace_decimal_point(output_, offset, target.decimal_point);
       return true;
     }
@@ -259,7 +268,8 @@ class ValueFormatter {
     const TargetType target = get_target(syntax).type;
     const Meaning meaning = cell.source->meaning;
     const bool is_binary = has_binary_type && meaning == Meaning::kPlain;
-    if (target == TargetType::kBytea || (is_binary && syntax == Syntax::kJson)) {
+    if ((target == TargetType::kBytea && (is_binary || meaning == Meaning::kUuid)) ||
+        (is_binary && syntax == Syntax::kJson)) {
       output_.append("\\x").append(absl::BytesToHexString(bytes));
     } else if (bytes.size() == kUuidBytes &&
                (meaning == Meaning::kUuid || (is_binary && target == TargetType::kUuid))) {

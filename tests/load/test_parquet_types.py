@@ -101,6 +101,40 @@ def test_string_is_parsed_as_the_column_type(load_values, directory):
     assert load_values("bytea[]") == ['{"\\\\x01ff"}']
 
 
+def test_only_a_string_is_parsed_for_bytea(load_values, directory):
+    for source, column_type, expected in [
+        (r"'\x01ff'", "bytea", r"\x01ff"),
+        (r"'é\001'", "bytea", r"\xc3a901"),
+        (r"'\x01'::ENUM('\x01')", "bytea", r"\x01"),
+        (r"['\x01ff']", "bytea[]", r'{"\\x01ff"}'),
+        (r"encode('\x01')", "bytea", r"\x5c783031"),
+        (f"UUID '{UUID}'", "bytea", "\\x" + UUID.replace("-", "")),
+    ]:
+        duckdb.connect().execute(f"COPY (SELECT {source} AS v) TO '{directory}/f' (FORMAT parquet)")
+        assert load_values(column_type) == [expected], source
+
+
+@pytest.mark.parametrize("float_type", [pa.float32(), pa.float64()], ids=str)
+def test_whole_floats_are_exact_in_integer_columns(load_values, directory, float_type):
+    generator = random.Random(1)
+    numbers = [-(2**63), 10**7, 123456792, 2**62]
+    numbers += [generator.randrange(-(2**23), 2**23) << shift for shift in range(41)]
+    # Each of these two is an error, which the load ignores.
+    values = pa.array([*map(float, numbers), 2.0**63, 2.0**-20], float_type)
+    pq.write_table(pa.table({"v": values}), directory / "f")
+    assert sorted(map(int, load_values("bigint"))) == sorted(numbers)
+    assert sorted(map(int, load_values("int"))) == sorted(n for n in numbers if abs(n) < 2**31)
+    pq.write_table(pa.table({"v": pa.array([[2.0**60]], pa.list_(float_type))}), directory / "f")
+    assert load_values("bigint[]") == [f"{{{2**60}}}"]
+
+
+def test_float_with_an_exponent_is_rounded_to_the_scale(load_values, directory):
+    pq.write_table(pa.table({"v": [5e-324, 1e-5, 1e16]}), directory / "f")
+    assert sorted(load_values("money")) == ["$0.00", "$0.00", "$10,000,000,000,000,000.00"]
+    pq.write_table(pa.table({"v": [1e23]}), directory / "f")
+    assert load_values("numeric(30)") == [str(10**23)]
+
+
 def test_name_in_another_case(connection, directory):
     pq.write_table(pa.table({"Имя": ["a"], "ÜRÜN": [date(2024, 2, 29)]}), directory / "f")
     connection.execute("CREATE TABLE t (ürün date, имя text)")

@@ -173,6 +173,7 @@ std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState sta
 // cash_in() has these rules for a locale without a usable value.
 void describe_money(TargetColumn& column) {
   const lconv* locale = call_postgres([] { return PGLC_localeconv(); });
+  column.type = TargetType::kFixedPoint;
   column.scale = locale->frac_digits < 0 || locale->frac_digits > 10 ? 2 : locale->frac_digits;
   if (strlen(locale->mon_decimal_point) == 1) column.decimal_point = locale->mon_decimal_point;
 }
@@ -205,7 +206,10 @@ TargetColumn describe_target(Form_pg_attribute attribute) {
   if (type_oid == INTERVALOID) column.type = TargetType::kInterval;
   if (type_oid == JSONOID || type_oid == JSONBOID) column.type = TargetType::kJson;
   if (type_oid == UUIDOID) column.type = TargetType::kUuid;
-  if (type_oid == INT2OID || type_oid == INT4OID || type_oid == INT8OID) column.scale = 0;
+  if (type_oid == INT2OID || type_oid == INT4OID || type_oid == INT8OID) {
+    column.type = TargetType::kFixedPoint;
+    column.scale = 0;
+  }
   // The scale is a signed number of 11 bits.
   if (type_oid == NUMERICOID && modifier >= VARHDRSZ)
     column.scale = (((modifier - VARHDRSZ) & 0x7FF) ^ 0x400) - 0x400;
