@@ -151,6 +151,24 @@ def test_dump_and_restore_keep_heap_tables(cluster, create_database, selection):
         assert connection.execute("TABLE summary UNION ALL TABLE by_setting").rowcount == 2
 
 
+@pytest.mark.parametrize("options", ["--jobs=3", "--single-transaction"])
+def test_restored_heap_tables_keep_toast_options(cluster, create_database, tmp_path, options):
+    source = create_database("source")
+    source.execute("""
+        CREATE TABLE notes (body text) USING heap
+            WITH (fillfactor = 70, toast.autovacuum_enabled = off, toast.vacuum_truncate = off);
+        CREATE MATERIALIZED VIEW "Long Notes" USING heap
+            WITH (toast.autovacuum_vacuum_scale_factor = 0.5) AS TABLE notes;
+        CREATE TABLE plain_notes (body text) USING heap""")
+    target = create_database("target")
+    cluster.run_client("pg_dump", "-Fc", "-f", tmp_path / "dump", "source")
+    cluster.run_client("pg_restore", options, "-d", "target", tmp_path / "dump")
+    query = """SELECT c.relname, c.reloptions, t.reloptions FROM pg_class c
+        JOIN pg_class t ON t.oid = c.reltoastrelid WHERE c.relname ILIKE '%notes' ORDER BY 1"""
+    assert source.execute(query).rowcount == 3
+    assert target.execute(query).fetchall() == source.execute(query).fetchall()
+
+
 def test_restore_follows_the_dump_if_heap_is_the_default(cluster, create_database):
     target = create_database("target")
     script = """

@@ -15,6 +15,7 @@ extern "C" {
 #include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_am_d.h"
+#include "commands/defrem.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
@@ -24,6 +25,7 @@ extern "C" {
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 
 Datum mpp_table_size(FunctionCallInfo call);
 }
@@ -36,6 +38,53 @@ constexpr char kAccessMethodSetting[] = "default_table_access_method";
 constexpr char kLocalLabel[] = "local";
 // A larger table is not copied to every node without being asked for.
 constexpr int64 kMaxReplicatedBytes = int64{64} << 20;
+
+// A distributed table has no TOAST table, so PostgreSQL discards its toast.* options. The session
+// keeps those of the tables that it has restored, for their conversion to heap tables.
+struct ToastOptions {
+  Oid table_oid;
+  // The SET clause of ALTER TABLE.
+  const char* action;
+};
+List* restored_toast_options = NIL;
+
+void create_distributed_table(UtilityCall call, UtilityStage next_stage) {
+  Node* statement = call.plan->utilityStmt;
+  const IntoClause* into =
+      IsA(statement, CreateTableAsStmt) ? castNode(CreateTableAsStmt, statement)->into : nullptr;
+  const RangeVar* name = into != nullptr ? into->rel : castNode(CreateStmt, statement)->relation;
+  const List* options = into != nullptr ? into->options : castNode(CreateStmt, statement)->options;
+  StringInfoData action;
+  initStringInfo(&action);
+  foreach_node(DefElem, option, options) {
+    if (option->defnamespace == nullptr || std::string_view(option->defnamespace) != "toast")
+      continue;
+    appendStringInfo(&action, "%stoast.%s = %s", action.len == 0 ? "SET (" : ", ",
+                     quote_identifier(option->defname),
+                     quote_literal_cstr(option->arg != nullptr ? defGetString(option) : "true"));
+  }
+  ensure_extension_exists();
+  const int nest_level = NewGUCNestLevel();
+  set_config_option(kAccessMethodSetting, kAccessMethodName, PGC_USERSET, PGC_S_SESSION,
+                    GUC_ACTION_SAVE, true, 0, false);
+  next_stage(call);
+  AtEOXact_GUC(true, nest_level);
+  if (action.len == 0) return;
+  const Oid table_oid = RangeVarGetRelid(name, NoLock, true);
+  MemoryContext caller_context = MemoryContextSwitchTo(TopMemoryContext);
+  auto* entry = palloc_object(ToastOptions);
+  *entry = {table_oid, psprintf("%s)", action.data)};
+  restored_toast_options = lappend(restored_toast_options, entry);
+  MemoryContextSwitchTo(caller_context);
+}
+
+void convert_to_heap(Oid table_oid) {
+  const bool is_heap = get_rel_relam(table_oid) == HEAP_TABLE_AM_OID;
+  alter_table(table_oid, "SET ACCESS METHOD heap");
+  foreach_ptr(ToastOptions, entry, restored_toast_options) {
+    if (entry->table_oid == table_oid && !is_heap) alter_table(table_oid, entry->action);
+  }
+}
 
 bool are_tables_distributed_by_default() {
   return std::string_view(GetConfigOptionResetString(kAccessMethodSetting)) == kAccessMethodName;
@@ -80,7 +129,7 @@ void restore_constraint(UtilityCall call, UtilityStage next_stage, Oid table_oid
       byte_count <= kMaxReplicatedBytes &&
       try_statement(call, next_stage, table_oid, "SET (mpp.replicated)") == nullptr;
   if (!is_replicated) {
-    alter_table(table_oid, "SET ACCESS METHOD heap");
+    convert_to_heap(table_oid);
     next_stage(call);
   }
   ereport(WARNING,
@@ -133,7 +182,7 @@ void update_local_label(Oid relation_oid) {
 void adapt_restored_statement(UtilityCall call, UtilityStage next_stage) {
   Node* statement = call.plan->utilityStmt;
   if (const Oid table_oid = find_labelled_table(statement)) {
-    return alter_table(table_oid, "SET ACCESS METHOD heap");
+    return convert_to_heap(table_oid);
   }
   if (sets_access_method(statement)) {
     const RangeVar* name = castNode(AlterTableStmt, statement)->relation;
@@ -144,12 +193,7 @@ void adapt_restored_statement(UtilityCall call, UtilityStage next_stage) {
   if (call.context != PROCESS_UTILITY_TOPLEVEL) return next_stage(call);
   if ((IsA(statement, CreateStmt) || IsA(statement, CreateTableAsStmt)) &&
       is_restoring_heap_tables()) {
-    ensure_extension_exists();
-    const int nest_level = NewGUCNestLevel();
-    set_config_option(kAccessMethodSetting, kAccessMethodName, PGC_USERSET, PGC_S_SESSION,
-                      GUC_ACTION_SAVE, true, 0, false);
-    next_stage(call);
-    return AtEOXact_GUC(true, nest_level);
+    return create_distributed_table(call, next_stage);
   }
   const RangeVar* name = find_constrained_table(statement);
   // The lock keeps another job of a parallel restore from converting the table between attempts.
