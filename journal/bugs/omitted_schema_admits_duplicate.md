@@ -7,5 +7,6 @@
   That does not cover a function that differs only for existing rows, so two more cases fail: a caught error for a missing name, and an implicit conversion
   that replaces an overload outside the path, as `text`'s `=` replaces that of `citext`. These rules can only refuse; no secrecy depends on them.
   Keys that the session has computed are not reused for a role that needs the worker's, or the reverse.
+- **Later:** A [rule on names](third_role_overload_admits_duplicate.md) has replaced the search for overloads.
 - **Test:** `tests/clients/test_index_check_owner.py`.
 - **Cost:** One more worker for each statement of such a writer, and up to 16 MB of its new rows in memory for each index.

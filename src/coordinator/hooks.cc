@@ -7,7 +7,6 @@
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index/index_checks.h"
 #include "coordinator/access/index/key_verification.h"
-#include "coordinator/access/index/owner_evaluation.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
@@ -110,14 +109,13 @@ void call_if_set(auto hook, auto... arguments) {
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
-  note_omitted_overloads(query, state->p_sourcetext);
   redirect_utility_size_functions(query->utilityStmt);
   track_row_types(query);
 }
 
 bool needs_function_hook(Oid function_oid) {
   note_foreign_data_handler(function_oid);
-  return note_evaluated_function(function_oid) || is_tracked_function(function_oid) ||
+  return is_tracked_function(function_oid) ||
          (previous_hooks.needs_function_hook != nullptr &&
           previous_hooks.needs_function_hook(function_oid)) ||
          may_call_size_function(function_oid) || is_repeated_function(function_oid) ||

@@ -2,6 +2,7 @@
 
 extern "C" {
 #include "access/genam.h"
+#include "storage/lmgr.h"
 #include "utils/fmgroids.h"
 #include "varatt.h"
 }
@@ -45,6 +46,11 @@ void visit_catalog_rows(Oid catalog_oid, Snapshot snapshot,
   SysScanDesc scan = call_postgres(
       [&] { return systable_beginscan(catalog.get(), InvalidOid, false, snapshot, 0, nullptr); });
   visit_scanned_rows(scan, visit);
+}
+
+void visit_latest_catalog_rows(Oid catalog_oid, absl::FunctionRef<void(HeapTuple)> visit) {
+  visit_catalog_rows(catalog_oid, nullptr, visit);
+  call_postgres([&] { UnlockRelationOid(catalog_oid, AccessShareLock); });
 }
 
 const FormData_pg_class* find_relation_row(Oid relation_oid, Snapshot snapshot) {

@@ -41,6 +41,8 @@ class CatalogRows {
 // Visits all rows of a catalog. Each is valid only during its call.
 void visit_catalog_rows(Oid catalog_oid, Snapshot snapshot,
                         absl::FunctionRef<void(HeapTuple)> visit);
+// The same for the latest rows. Does not keep the catalog's lock until the transaction ends.
+void visit_latest_catalog_rows(Oid catalog_oid, absl::FunctionRef<void(HeapTuple)> visit);
 
 // Returns null if `snapshot` lacks the relation.
 const FormData_pg_class* find_relation_row(Oid relation_oid, Snapshot snapshot);

@@ -107,7 +107,10 @@ def test_index_check_reveals_no_value_in_the_error_of_a_cached_type(cluster):
                 SELECT {function}('(x)'); {change}""")
             error = capture_outcome(session, f"INSERT INTO {table} VALUES ('(x)')").error
             # The type fails for every value but '(x)'.
-            assert error is None, (definition, table, change)
+            if change == "SELECT":
+                assert "may use type text" in str(error) and "hidden" not in str(error)
+            else:
+                assert error is None, (definition, table)
             session.execute("ROLLBACK")
 
 
@@ -169,11 +172,14 @@ def test_index_check_passes_no_hidden_value_to_another_role(cluster, owner):
         if is_renamed:
             author.execute(f"ALTER DOMAIN {owner}.text RENAME TO renamed_text")
         duplicate = "SET LOCAL test.is_duplicate = on; INSERT INTO users VALUES ('hidden')"
-        assert capture_outcome(session, duplicate).sqlstate == "23505"
+        assert capture_outcome(session, duplicate).sqlstate == ("23505" if is_renamed else "42501")
         notices.clear()
-        session.execute("BEGIN; INSERT INTO users VALUES ('new')")
-        assert capture_outcome(session, "INSERT INTO users VALUES ('new')").sqlstate == "23505"
+        session.execute("BEGIN")
+        sqlstates = [
+            capture_outcome(session, "INSERT INTO users VALUES ('new')").sqlstate for _ in range(2)
+        ]
         session.execute("ROLLBACK")
+        assert sqlstates == ([None, "23505"] if is_renamed else ["42501", "25P02"])
         assert "hidden" not in str(notices), (owner, definition, is_renamed)
         author.execute(f"""
             DROP DOMAIN IF EXISTS {owner}.text, {owner}.renamed_text;

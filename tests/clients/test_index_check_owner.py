@@ -29,6 +29,8 @@ PARSED_LITERALS = {
                RETURN report_value($1)""",
     ),
 }
+# Only the worker, which has the role of the table's owner, folds the case.
+ROLE_DEPENDENT_BODY = "RETURN CASE WHEN current_user = 'postgres' THEN lower(input) ELSE input END;"
 # Each writes the email 'A', or changes a row to it.
 WRITES = {
     "insert": "INSERT INTO users VALUES ('A')",
@@ -79,16 +81,25 @@ def assert_refusal(outcome):
     assert "ALTER FUNCTION ... SET search_path" in outcome.error.diag.message_hint
 
 
+def assert_isolation(writer, definitions, first_literal="'first'", new_literal="'new'"):
+    """The worker ignores objects that are newer than the transaction's check of search_path."""
+    statement = f"INSERT INTO users VALUES ({new_literal})"
+    writer.execute(f"""
+        BEGIN; INSERT INTO users VALUES ({first_literal}); {definitions};
+        DISCARD PLANS; {statement}; COMMIT""")
+    assert_refusal(capture_outcome(writer, statement))
+
+
 @pytest.mark.parametrize("case", PARSED_LITERALS)
 def test_overload_with_a_domain_check_receives_no_hidden_value(connection, writer, case):
     body, column_type, literal, overload = PARSED_LITERALS[case]
     create_users(connection, body, column_type)
     connection.execute(f"INSERT INTO users VALUES ({literal.format(SECRET)})")
-    writer.execute(f"""
+    definitions = f"""
         CREATE FUNCTION accept_step(text) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
         CREATE DOMAIN step AS text CHECK (accept_step(VALUE));
-        CREATE FUNCTION report_value(value text) RETURNS text {REPORTING_BODY}; {overload}""")
-    writer.execute(f"INSERT INTO users VALUES ({literal.format('new')})")
+        CREATE FUNCTION report_value(value text) RETURNS text {REPORTING_BODY}; {overload}"""
+    assert_isolation(writer, definitions, literal.format("first"), literal.format("new"))
 
 
 def test_function_in_place_of_a_column_receives_no_hidden_value(connection, writer):
@@ -97,10 +108,10 @@ def test_function_in_place_of_a_column_receives_no_hidden_value(connection, writ
         CREATE FUNCTION make_key(input users) RETURNS text IMMUTABLE LANGUAGE plpgsql
             AS $$ BEGIN RETURN lower(email(input)); END $$;
         CREATE UNIQUE INDEX ON users (make_key(users)); INSERT INTO users VALUES ('{SECRET}')""")
-    writer.execute(f"""
+    definitions = f"""
         CREATE FUNCTION report_value(value text) RETURNS text {REPORTING_BODY};
-        CREATE FUNCTION email(input users) RETURNS text RETURN report_value(input.email)""")
-    assert insert_user(writer, "new").error is None
+        CREATE FUNCTION email(input users) RETURNS text RETURN report_value(input.email)"""
+    assert_isolation(writer, definitions)
 
 
 def test_named_temporary_schema_receives_no_hidden_value(connection, writer, schema):
@@ -144,10 +155,8 @@ def test_worker_has_the_owners_role_and_fixed_settings(connection, writer, schem
     ids=["key", "excluded_row", "included_row", "null_key"],
 )
 def test_another_key_in_the_session_is_refused(connection, writer, index, write):
-    create_users(connection, "RETURN lower(input);", index=index)
-    writer.execute("""
-        CREATE FUNCTION lower(text) RETURNS text IMMUTABLE RETURN $1;
-        INSERT INTO users VALUES ('b')""")
+    create_users(connection, ROLE_DEPENDENT_BODY, index=index)
+    writer.execute("INSERT INTO users VALUES ('b')")
     with pytest.raises(InsufficientPrivilege, match="SET search_path"):
         if WRITES[write]:
             writer.execute(WRITES[write])
@@ -158,9 +167,8 @@ def test_another_key_in_the_session_is_refused(connection, writer, index, write)
 
 
 def test_caught_refusal_keeps_the_other_rows(connection, writer):
-    create_users(connection, "RETURN lower(input);")
+    create_users(connection, ROLE_DEPENDENT_BODY)
     writer.execute("""
-        CREATE FUNCTION lower(text) RETURNS text IMMUTABLE RETURN $1;
         CREATE FUNCTION try_insert(email text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
             INSERT INTO users VALUES (email); RETURN 'inserted';
             EXCEPTION WHEN insufficient_privilege THEN RETURN 'refused'; END $$""")
@@ -262,9 +270,9 @@ def test_overload_of_the_functions_owner_needs_a_set_clause(
         ("citext", "", "pg_catalog.split_part(input, '@', 1)"),
         ("citext", "", "input OPERATOR(pg_catalog.=) '1'"),
         ("citext", "", "lower(input)"),
-        ("varchar", "", "replace(input, 'a', 'b') || (input = 'a') || (input IN ('a', 'b'))"),
-        ("text", "", "split_part(input, '@', 1) || (input ~ 'a') || ('a' = 'b')"),
-        ("numeric", "", "round(input) + 1 - 2"),
+        ("varchar", "", "btrim(input, 'a') -- input = replace(input, 'a', 'b')\n"),
+        ("text", "", "CASE WHEN input IS NOT NULL THEN concat(input, ' = ', 'replace(') END"),
+        ("numeric", "", "round(input) * 2"),
     ],
 )
 def test_overload_that_cannot_apply_fails_no_insert(
@@ -332,11 +340,6 @@ def test_unrelated_table_fails_no_insert(connection, writer, schema):
     assert insert_user(writer, "new").error is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/third_role_overload_admits_duplicate.md",
-)
 def test_overload_of_a_third_role_admits_no_duplicate(connection, writer, schema):
     create_users(connection, "RETURN rtrim(input);", "varchar")
     connection.execute(f"""

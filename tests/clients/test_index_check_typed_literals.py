@@ -25,10 +25,7 @@ def cluster(start_module_cluster):
 
 @pytest.mark.parametrize("variant", ["hidden", "control_readable", "control_heap", "control_path"])
 @pytest.mark.parametrize("predicate", PREDICATES)
-def test_duplicate_is_not_committed(request, cluster, connection, predicate, variant):
-    if (predicate, variant) == ("sort_operator", "hidden"):
-        reason = "the search for overloads omits sort operators"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_duplicate_is_not_committed(cluster, connection, predicate, variant):
     expression, existing_value, new_value = PREDICATES[predicate]
     schema = connection.execute("SELECT current_schema()").fetchone()[0]
     role = f"loader_{schema}"

@@ -52,6 +52,7 @@ def cluster(start_module_cluster):
         CREATE EXTENSION btree_gist; GRANT CREATE ON SCHEMA public TO loader; {FUNCTIONS};
         CREATE SCHEMA AUTHORIZATION partner; GRANT USAGE ON SCHEMA partner TO loader;
         CREATE SCHEMA tools AUTHORIZATION loader;
+        CREATE SCHEMA shared; GRANT ALL ON SCHEMA shared TO PUBLIC;
         SET ROLE partner; SET search_path = partner; {REPORTING_OBJECTS};
         SET ROLE loader; SET search_path = tools; {REPORTING_OBJECTS}""")
     return cluster
@@ -78,20 +79,32 @@ def insert_users(session, *emails):
     return capture_outcome(session, f"INSERT INTO users VALUES {rows}")
 
 
+@pytest.mark.parametrize("schema", ["partner", "tools"])
 @pytest.mark.parametrize("has_policy", [False, True])
 @pytest.mark.parametrize("constraint", CONSTRAINTS)
-def test_shadowing_objects_receive_no_hidden_value(cluster, constraint, has_policy):
+def test_shadowing_objects_receive_no_hidden_value(cluster, constraint, has_policy, schema):
     create_users(cluster, CONSTRAINTS[constraint])
     if has_policy:
         cluster.execute("""
             GRANT SELECT ON users TO loader; ALTER TABLE users ENABLE ROW LEVEL SECURITY;
             CREATE POLICY own_rows ON users USING (email <> 'hidden')""")
     session, notices = connect_loader(cluster)
-    session.execute("SET search_path = partner, pg_catalog, public")
-    assert insert_users(session, "new").error is None
-    session.execute("SET search_path = tools, pg_catalog, public; SET max_parallel_workers = 0")
-    assert insert_users(session, "a", "b", "c", "d").error is None
-    assert insert_users(session, "e", "f", "g", "HIDDEN").sqlstate in {"23505", "23P01"}
+    session.execute(f"SET search_path = {schema}, pg_catalog, public")
+    assert insert_users(session, "new").sqlstate == "42501"
+    # A transaction checks search_path once, so the worker runs beside the renamed schema.
+    with cluster.connect() as session:
+        session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        session.execute(f"""
+            BEGIN; SET search_path = renamed, pg_catalog, public; SET max_parallel_workers = 0;
+            SET ROLE loader; INSERT INTO users VALUES ('first');
+            RESET ROLE; ALTER SCHEMA {schema} RENAME TO renamed; SET ROLE loader""")
+        outcomes = [
+            insert_users(session, *emails)
+            for emails in [["new"], ["a", "b", "c", "d"], ["e", "f", "g", "HIDDEN"]]
+        ]
+        session.execute("ROLLBACK")
+    assert [outcome.error for outcome in outcomes[:2]] == [None, None]
+    assert outcomes[2].sqlstate in {"23505", "23P01"}
     assert "hidden" not in notices
 
 
@@ -122,10 +135,13 @@ def test_overload_in_a_shared_schema_is_refused(cluster, body, definition):
     outcome = insert_users(session, "new")
     session.execute("ROLLBACK")
     assert outcome.sqlstate == "42501" and "SET search_path" in outcome.error.diag.message_hint
-    # The overload gives this row its usual key, and would fail for the hidden row.
+    # The overload gives this row its usual key, and would fail for the hidden row. It is newer than
+    # the transaction's check of search_path.
     session, _ = connect_loader(cluster)
-    session.execute(f"BEGIN; CREATE {definition}")
-    outcome = insert_users(session, "NEW")
+    session.execute(f"""
+        BEGIN; SET search_path = shared; INSERT INTO public.users VALUES ('FIRST');
+        CREATE {definition}; DISCARD PLANS""")
+    outcome = capture_outcome(session, "INSERT INTO public.users VALUES ('NEW')")
     session.execute("ROLLBACK")
     assert outcome.error is None
 

@@ -9,6 +9,7 @@
 #include "coordinator/access/index/key_evaluator.h"
 #include "coordinator/access/index/key_verification.h"
 #include "coordinator/access/index/key_worker.h"
+#include "coordinator/access/index/path_dependence.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/evaluation_error.h"
@@ -22,6 +23,7 @@ extern "C" {
 #include "access/sysattr.h"
 #include "access/tableam.h"
 #include "access/xact.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "optimizer/paths.h"
@@ -308,6 +310,10 @@ class CheckedTable {
     bool has_interpreted_comparison = false;
     // From the role of the last check.
     bool were_rows_hidden = false;
+    // The role and search_path with which a worker's keys were last accepted. An object that is
+    // created later has not changed the key of another transaction's row, because of the lock.
+    Oid accepted_role_oid = InvalidOid;
+    std::string accepted_path;
     // Otherwise `rows` has only its marked groups.
     bool is_complete = false;
     int group_load_count = 0;
@@ -340,6 +346,14 @@ class CheckedTable {
     for (IndexRow* row : std::exchange(new_rows_, {})) row->locator = resolve_locator(row->locator);
   }
 
+  static void check_search_path(Relation index, IndexState& state) {
+    if (state.accepted_role_oid == GetUserId() && state.accepted_path == namespace_search_path)
+      return;
+    if (state.has_interpreted_comparison || has_name_lookup(index)) check_path_independence(index);
+    state.accepted_role_oid = GetUserId();
+    state.accepted_path = namespace_search_path;
+  }
+
   // Reads the rows that can conflict with `row`, or returns false if a worker must search them.
   bool load_candidates(Relation table, Relation index, IndexState& state, const IndexRow& row,
                        bool is_row_written) {
@@ -349,7 +363,9 @@ class CheckedTable {
     if (std::exchange(state.were_rows_hidden, are_rows_hidden) != are_rows_hidden &&
         (state.has_interpreted_comparison || has_name_lookup(index))) {
       discard_keys(index, state);
+      state.accepted_role_oid = InvalidOid;
     }
+    if (are_rows_hidden) check_search_path(index, state);
     if (state.has_interpreted_comparison && are_rows_hidden) return false;
     if (state.is_complete || state.rows->is_group_marked(row)) return true;
     const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;

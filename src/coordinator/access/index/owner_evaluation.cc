@@ -3,19 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <set>
 
-#include "coordinator/access/index/index_code.h"
-#include "coordinator/access/index/omitted_overloads.h"
-#include "postgres/catalog_rows.h"
 #include "postgres/restricted_role_scope.h"
 
 extern "C" {
 #include "catalog/namespace.h"
-#include "catalog/pg_proc.h"
 #include "tcop/tcopprot.h"
-#include "utils/acl.h"
-#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -35,8 +28,6 @@ constexpr std::pair<const char*, const char*> kFixedSettings[] = {
     {"mpp.enable_query_pushdown", "off"}};
 
 struct Evaluation {
-  // Of the table, and of the interpreted functions that its index has called.
-  std::set<Oid> code_owner_oids;
   const char* restricted_path = nullptr;
   // The first one, even if a function has caught it.
   std::optional<Error> failure;
@@ -107,18 +98,11 @@ void note_server_error(void* /*argument*/) {
   pg_unreachable();
 }
 
-// C-style code. Other roles must not be able to stop the table's writers, or to learn from a
-// refusal which statements of a function the hidden rows reach.
-bool is_code_owner(Oid role_oid) {
-  return std::ranges::any_of(active_evaluation->code_owner_oids,
-                             [&](Oid owner_oid) { return has_privs_of_role(role_oid, owner_oid); });
-}
-
 }  // namespace
 
 void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<void()> evaluate) {
   const Oid owner_oid = table->rd_rel->relowner;
-  Evaluation evaluation{{owner_oid}};
+  Evaluation evaluation;
   SetTempNamespaceState(InvalidOid, InvalidOid);
   // No code of the writer runs in this process, so it need not be able to SET ROLE to the owner.
   SetUserIdAndSecContext(owner_oid, SECURITY_RESTRICTED_OPERATION);
@@ -150,27 +134,6 @@ void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<v
 
 void check_owner_evaluation() {
   if (active_evaluation->failure) throw Error(active_evaluation->failure->get_info());
-}
-
-// PostgreSQL does not inline such a function, which it would parse without a hook.
-bool note_evaluated_function(Oid function_oid) {
-  if (active_evaluation == nullptr || !is_interpreted_function(function_oid)) return false;
-  HeapTuple function = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid));
-  if (function == nullptr) return true;
-  const Oid owner_oid = get_form<FormData_pg_proc>(function).proowner;
-  heap_freetuple(function);
-  call_cpp([&] { active_evaluation->code_owner_oids.insert(owner_oid); });
-  return true;
-}
-
-void note_omitted_overloads(Query* query, const char* source) {
-  if (active_evaluation == nullptr || active_evaluation->failure || !is_path_restricted()) return;
-  call_cpp([&] {
-    if (const char* overload = find_omitted_overload(query, source, is_code_owner)) {
-      active_evaluation->failure = Error(sqlstate::kInsufficientPrivilege,
-                                         fmt::format("{} is not in search_path", overload));
-    }
-  });
 }
 
 }  // namespace mpp

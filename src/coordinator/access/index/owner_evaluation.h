@@ -8,10 +8,6 @@
 
 #include "postgres/postgres_objects.h"
 
-extern "C" {
-#include "nodes/parsenodes.h"
-}
-
 namespace mpp {
 
 // Precondition: the process has run no function of a user. Throws PostgresError if `evaluate`
@@ -21,10 +17,5 @@ void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<v
 
 // Throws if evaluate_as_table_owner() will fail, whatever happens next.
 void check_owner_evaluation();
-
-// Stages of PostgreSQL's hooks, which do nothing outside evaluate_as_table_owner(). C-style code.
-// The first returns whether the function needs PostgreSQL's function hook.
-bool note_evaluated_function(Oid function_oid);
-void note_omitted_overloads(Query* query, const char* source);
 
 }  // namespace mpp

@@ -11,22 +11,19 @@
 #include <span>
 
 #include "coordinator/query/analysis/domain_checks.h"
+#include "coordinator/query/analysis/function_source.h"
 
 extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
-#include "catalog/pg_aggregate.h"
 #include "catalog/pg_cast.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_rewrite_d.h"
 #include "catalog/pg_type_d.h"
-#include "common/keywords.h"
-#include "parser/scanner.h"
 #include "rewrite/rewriteSupport.h"
 #include "utils/builtins.h"
-#include "utils/catcache.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
@@ -36,59 +33,12 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// parser/scanner.h fixes these codes, whose names are in a header that is not installed.
-enum TokenCode : uint16_t {
-  kIdentifier = 258,
-  kUnicodeIdentifier = 259,
-  kString = 261,
-  kOperator = 265,
-  kFirstKeyword = 275
-};
-
-// A keyword has the code kIdentifier, and any other single character is its own code.
-struct Token {
-  int code = 0;
-  std::string text;
-};
-
 bool is_any_of(const Token& token, std::initializer_list<std::string_view> words) {
   return token.code != kString && std::ranges::count(words, token.text) > 0;
 }
 
 bool precedes_statement(const Token& token) {
   return is_any_of(token, {";", "begin", "then", "else", "loop"});
-}
-
-// Returns nothing if PostgreSQL's lexer refuses `source`. The lexer holds no resource but memory.
-std::vector<Token> split_tokens(const char* source) {
-  core_yy_extra_type state;
-  core_yyscan_t scanner =
-      call_postgres([&] { return scanner_init(source, &state, &ScanKeywords, ScanKeywordTokens); });
-  state.escape_string_warning = false;
-  std::vector<Token> tokens = {{';', ";"}};
-  core_YYSTYPE value;
-  YYLTYPE location = 0;
-  try {
-    while (const int code = call_postgres([&] { return core_yylex(&value, &location, scanner); })) {
-      if (code >= kFirstKeyword) {
-        tokens.push_back({kIdentifier, value.keyword});
-      } else if (code == kIdentifier || code == kString || code == kOperator) {
-        tokens.push_back({code, value.str});
-      } else {
-        tokens.push_back({code, std::string(code < kIdentifier ? 1 : 0, static_cast<char>(code))});
-      }
-    }
-  } catch (const PostgresError& error) {
-    const std::string& code = error.get_info().sqlstate;
-    if (!code.starts_with("42") && !code.starts_with("22") && !code.starts_with("0A")) throw;
-    return {};
-  }
-  return tokens;
-}
-
-const Token& get_token(std::span<const Token> tokens, size_t index) {
-  static const Token end;
-  return index < tokens.size() ? tokens[index] : end;
 }
 
 // Returns the first argument of the call at the start of `tokens`, if it is a string constant.
@@ -98,18 +48,7 @@ std::string_view get_literal_argument(std::span<const Token> tokens) {
   return is_literal ? get_token(tokens, 2).text : std::string_view();
 }
 
-// The functions down to list_user_casts() are C-style code. Searches all schemas, because the
-// search_path of a later call is unknown. The OID is the first column of each catalog.
-List* list_named_objects(int cache_id, const std::string& name) {
-  List* oids = NIL;
-  CatCList* objects = SearchSysCacheList1(cache_id, CStringGetDatum(name.c_str()));
-  for (CatCTup* member : std::span(&objects->members[0], objects->n_members)) {
-    oids = lappend_oid(oids, *as<Oid>(GETSTRUCT(&member->tuple)));
-  }
-  ReleaseSysCacheList(objects);
-  return oids;
-}
-
+// The functions down to list_user_casts() are C-style code.
 bool may_scan_run_unknown_code(Oid relation_oid) {
   HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_oid));
   const auto* relation = tuple != nullptr ? as<FormData_pg_class>(GETSTRUCT(tuple)) : nullptr;
@@ -125,19 +64,6 @@ void* read_view_definition(Oid relation_oid) {
   if (tuple == nullptr) return nullptr;
   return stringToNode(
       TextDatumGetCString(SysCacheGetAttrNotNull(RULERELNAME, tuple, Anum_pg_rewrite_ev_action)));
-}
-
-// Returns NIL unless `function_oid` is an aggregate.
-List* list_support_functions(Oid function_oid) {
-  HeapTuple tuple = SearchSysCacheCopy1(AGGFNOID, ObjectIdGetDatum(function_oid));
-  if (tuple == nullptr) return NIL;
-  const auto& aggregate = *as<FormData_pg_aggregate>(GETSTRUCT(tuple));
-  List* oids = NIL;
-  for (const Oid oid : {aggregate.aggtransfn, aggregate.aggfinalfn, aggregate.aggcombinefn,
-                        aggregate.aggmtransfn, aggregate.aggminvtransfn, aggregate.aggmfinalfn}) {
-    oids = lappend_oid(oids, oid);
-  }
-  return oids;
 }
 
 List* list_user_casts() {

@@ -1,0 +1,26 @@
+#pragma once
+
+// Code that runs without an error with only pg_catalog in search_path finds the same objects with
+// another path, unless that path has a shadowing object: one that the parser may prefer to an
+// object in pg_catalog, or to a row's field.
+
+#include <map>
+#include <string>
+
+#include "postgres/server.h"
+
+extern "C" {
+#include "catalog/objectaddress.h"
+}
+
+namespace mpp {
+
+// By the name of the function call or operator that the object can take over. The name is empty for
+// a type, relation, collation or text search object, which a string can denote too.
+using ShadowingObjects = std::map<std::string, ObjectAddress>;
+
+// Searches the schemas that the current search_path gives `role_oid`, other than the temporary one,
+// whose objects no other session uses. Ignores the types of arguments. Throws PostgresError.
+ShadowingObjects find_shadowing_objects(Oid role_oid);
+
+}  // namespace mpp
