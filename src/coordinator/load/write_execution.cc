@@ -112,28 +112,24 @@ std::vector<Oid> WriteExecution::list_relations(RowAction outcome) const {
   return relation_oids;
 }
 
-void WriteExecution::lock_references(const WriteReport& report) {
-  Target& target = get_target(report.relation_oid);
-  if (target.foreign_keys.empty())
-    target.foreign_keys = list_foreign_keys(OpenRelation(report.relation_oid, NoLock).get());
-  for (size_t index = 0; index < target.foreign_keys.size(); ++index) {
-    Batch values = lock_referenced_rows(target.foreign_keys[index],
-                                        decode_batch(report.foreign_key_values.at(index)));
-    if (values.row_count > 0) target.unchecked_references.emplace_back(index, std::move(values));
-  }
-}
-
 void WriteExecution::check_foreign_keys() {
-  for (const auto& [relation_oid, target] : targets_) {
-    for (const auto& [index, values] : target.unchecked_references) {
-      run_foreign_key_trigger(OpenRelation(relation_oid, NoLock).get(), target.foreign_keys[index],
-                              values);
+  for (auto& [relation_oid, target] : targets_) {
+    if (target.foreign_key_values.empty()) continue;
+    const OpenRelation relation(relation_oid, NoLock);
+    const std::vector<ForeignKey> keys = list_foreign_keys(relation.get());
+    for (; !target.foreign_key_values.empty(); target.foreign_key_values.pop_front()) {
+      for (size_t index = 0; index < keys.size(); ++index) {
+        const Batch values = decode_batch(target.foreign_key_values.front().at(index));
+        run_foreign_key_trigger(relation.get(), keys[index],
+                                lock_referenced_rows(keys[index], values));
+      }
     }
   }
 }
 
 void WriteExecution::accept_report(const WriteReport& report) {
-  if (!report.foreign_key_values.empty()) lock_references(report);
+  if (!report.foreign_key_values.empty())
+    get_target(report.relation_oid).foreign_key_values.push_back(report.foreign_key_values);
   for (const auto& [relation_oid, row_counts] : report.relations) {
     Target& target = get_target(relation_oid);
     for (size_t index = 0; index < row_counts.size(); ++index) {

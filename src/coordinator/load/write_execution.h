@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/catalog/triggers.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/write/table_writer.h"
 #include "execution/load/write_report.h"
@@ -43,7 +42,8 @@ class WriteExecution {
   // Inserts the rows that the nodes have buffered, and updates the tables' statistics. Returns
   // false if DuplicateKeyAction::kRecord has recorded a duplicate key. Precondition: is_finished().
   bool flush_buffered_rows();
-  // Raises the error for a new row that violates a foreign key. May wait for other transactions.
+  // Locks the referenced rows, and raises the error for a new row that violates a foreign key. May
+  // wait for other transactions.
   void check_foreign_keys();
 
  private:
@@ -53,13 +53,12 @@ class WriteExecution {
     std::array<uint64_t, kRowActionCount> row_counts{};
     // The nodes on which the plan has buffered new rows.
     std::vector<NodeIndex> buffering_nodes;
-    std::vector<ForeignKey> foreign_keys;
-    // An index in `foreign_keys`, and values whose referenced rows are not yet locked.
-    std::vector<std::pair<size_t, Batch>> unchecked_references;
+    // Those of each report. As in PostgreSQL, no referenced row is locked while the statement can
+    // still wait for a key, since that key's writer may need the row.
+    std::deque<std::vector<std::string>> foreign_key_values;
   };
 
   Target& get_target(Oid relation_oid);
-  void lock_references(const WriteReport& report);
   void accept_report(const WriteReport& report);
   bool send_partition_writes();
 
