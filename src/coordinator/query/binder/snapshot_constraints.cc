@@ -36,4 +36,14 @@ bool do_constraints_hold(Oid relation_oid, Snapshot snapshot) {
   });
 }
 
+// A partition that was attached after the snapshot may have violated the named table's constraints.
+bool do_reference_constraints_hold(const BoundTable& table, Snapshot snapshot) {
+  const auto holds = [&](Oid oid) { return do_constraints_hold(oid, snapshot); };
+  if (!holds(table.named_oid)) return false;
+  // describe_new_tables() has reduced table.partition_oids to a sample.
+  if (table.partition_choice && !table.partition_oids.empty())
+    return std::ranges::all_of(table.partition_choice->scanned_oids, holds);
+  return table.relation_oid == table.named_oid || holds(table.relation_oid);
+}
+
 }  // namespace mpp

@@ -8,4 +8,7 @@ namespace mpp {
 // That says nothing about its partitions or inheritance children. Throws PostgresError.
 bool do_constraints_hold(Oid relation_oid, Snapshot snapshot);
 
+// The same for the table that a reference names, and for the partitions that it scans.
+bool do_reference_constraints_hold(const BoundTable& table, Snapshot snapshot);
+
 }  // namespace mpp

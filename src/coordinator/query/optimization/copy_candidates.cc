@@ -2,6 +2,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/query/binder/snapshot_constraints.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "execution/scan/partitioned_tables.h"
 #include "postgres/postgres_objects.h"
@@ -76,7 +77,8 @@ std::vector<ScanOperator> make_change_scans(const DerivedTable& table, const Der
 
 }  // namespace
 
-std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound) {
+std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound,
+                                                     Snapshot snapshot) {
   const auto reject_copy = [&](const char* reason) {
     bound.derived_tables.record_rejection(table.object_oid, reason);
     return std::nullopt;
@@ -92,6 +94,9 @@ std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, 
     if (scanned.named_oid != source.table_oid || scanned.versions != bound.copied_versions)
       continue;
     if (scanned.has_hidden_rows) return reject_copy("the table is behind a security barrier");
+    // The identity columns are unique and not NULL only under the current constraints.
+    if (!do_reference_constraints_hold(scanned, snapshot))
+      return reject_copy("a constraint is newer than the snapshot");
     copy.sources[index] = {list_member_columns(table, scanned.relation_oid), scanned.reference_id,
                            scanned.reference_scan_count};
   }

@@ -9,6 +9,7 @@ namespace mpp {
 // Describes the usable copy `table` for the scans of its source among bound.tables, and appends the
 // tables that it reads instead. Records a rejection and returns nullopt if no scan may use it.
 // Throws Error or PostgresError.
-std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound);
+std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound,
+                                                     Snapshot snapshot);
 
 }  // namespace mpp

@@ -71,7 +71,7 @@ std::vector<DerivedTable> list_derived_candidates(
     add_view_candidates(usable_tables, options, {bound, snapshot, infos, candidates});
   for (const DerivedTable& table : usable_tables) {
     if (table.kind != DerivedKind::kCopy) continue;
-    if (auto copy = describe_copy_candidate(table, bound))
+    if (auto copy = describe_copy_candidate(table, bound, snapshot))
       candidates.copies.push_back(std::move(*copy));
   }
   // A copy is planned with the statistics of its source.

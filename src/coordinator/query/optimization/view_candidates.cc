@@ -46,17 +46,6 @@ std::vector<Oid> list_dimensions(const ViewPattern& view, const BoundQuery& boun
   return dimension_oids;
 }
 
-// A view's definition relies on the constraints of the named table. A partition that was attached
-// after the snapshot may have violated them.
-bool do_reference_constraints_hold(const BoundTable& table, Snapshot snapshot) {
-  const auto holds = [&](Oid oid) { return do_constraints_hold(oid, snapshot); };
-  if (!holds(table.named_oid)) return false;
-  // describe_new_tables() has reduced table.partition_oids to a sample.
-  if (table.partition_choice && !table.partition_oids.empty())
-    return std::ranges::all_of(table.partition_choice->scanned_oids, holds);
-  return table.relation_oid == table.named_oid || holds(table.relation_oid);
-}
-
 // The counts and statistics of a view's rows tell about all its columns, not only the query's.
 bool can_read_sources(const DerivedTable& view) {
   return std::ranges::all_of(view.sources, [](const DerivedSource& source) {
