@@ -1,11 +1,13 @@
-# A heap's ctid can be refused beside a distributed table's (open)
+# A heap's ctid was refused beside a distributed table's
 
 - **Found by:** The independent test of the fix of [ctid_offset_check_scope](ctid_offset_check_scope.md).
-- **Symptom:** A statement that reads a distributed table's ctid raises 0A000 if it also compares a heap's ctid with an offset above 226, and
-  that value is a constant, a stored `tid`, or the outer column of a correlated subquery. It is a regression from 0.3.0.
-- **Cause:** If `ctid_conditions.cc` finds no heap's ctid column in a query, it checks every comparison of tids. It does not trace an operand to its
-  table, and in a subquery the outer column is already a parameter.
-- **Fix:** None was built. Dropping those checks would turn the error into missing rows for a heap's offsets on views and functions, so a fix
-  must trace each operand through subqueries, unions and inlined functions.
-- **Workaround:** Compare the heap's ctids in a statement that reads no distributed table's ctid.
-- **Test:** `tests/queries/test_stored_heap_ctid_refused.py`, an expected failure.
+- **Symptom:** A statement that reads a distributed table's ctid raised 0A000 if it also compared a heap's ctid with an offset above 226, and
+  that value was a constant, a stored `tid`, or the outer column of a correlated subquery. No release has this bug.
+- **Cause:** If `ctid_conditions.cc` found no heap's ctid column in a query, it checked each operand of every comparison of tids by itself.
+- **Fix:** Unless one operand is a distributed table's ctid column, the check receives both values. It fails only if one is a heap's last offset and the other a
+  distributed row of that block, which are the only rows that such a bound can miss.
+- **Rejected, not built:** Tracing each operand to its table. A stored `tid` can have come from either kind.
+- **Limits:** A value is still checked by itself in `unnest`, in a comparison of two subqueries or volatile expressions, in an equality with a computed column,
+  and in a statement that looks up ctids in a stored column. There it cannot be told from [a heap's offsets](ctid_offsets_of_heap.md) for a distributed table.
+- **Test:** `tests/queries/test_stored_heap_ctid_refused.py`.
+- **Cost:** In a statement that reads a distributed table's ctid, the coordinator evaluates an equality of a stored `tid` with a constructed one, without an index or a hash join.

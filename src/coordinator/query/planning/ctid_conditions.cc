@@ -5,6 +5,7 @@
 
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/planning/repeated_functions.h"
 
@@ -16,6 +17,7 @@ extern "C" {
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/pathnodes.h"
+#include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
 #include "utils/builtins.h"
@@ -98,26 +100,74 @@ bool may_construct_tid(Node* operand) {
   });
 }
 
-// Returns InvalidOid if the installed version of the extension lacks the function. C-style code.
-Oid find_check_function() {
-  const Oid argument_type = ANYELEMENTOID;
-  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum("check_ctid_bound"),
-                         PointerGetDatum(buildoidvector(&argument_type, 1)),
-                         ObjectIdGetDatum(find_extension_schema()));
+// Returns whether `node` is a column of a table, other than its ctid.
+bool is_stored_column(Node* node, QueryLevels levels) {
+  if (!IsA(node, Var)) return false;
+  const Var& column = *as<Var>(node);
+  if (column.varlevelsup >= levels.size() || IS_SPECIAL_VARNO(column.varno) || column.varattno <= 0)
+    return false;
+  levels.resize(levels.size() - column.varlevelsup);
+  const RangeTblEntry* entry = rt_fetch(column.varno, levels.back()->rtable);
+  if (entry->rtekind == RTE_RELATION) return true;
+  if (entry->rtekind != RTE_SUBQUERY || entry->subquery == nullptr ||
+      entry->subquery->setOperations != nullptr)
+    return false;
+  levels.push_back(entry->subquery);
+  const TargetEntry* target = get_tle_by_resno(entry->subquery->targetList, column.varattno);
+  return target != nullptr && is_stored_column(as_node(target->expr), std::move(levels));
 }
 
-void add_check(ListCell* cell) {
-  call_postgres([&] {
-    Node* operand = as_node(lfirst(cell));
-    const Oid function_oid = find_check_function();
-    if (function_oid == InvalidOid ||
-        (IsA(operand, FuncExpr) && as<FuncExpr>(operand)->funcid == function_oid))
-      return;
-    lfirst(cell) = makeFuncExpr(function_oid, exprType(operand), lappend(NIL, operand), InvalidOid,
-                                InvalidOid, COERCE_EXPLICIT_CALL);
-    // PostgreSQL may have folded the constants already, and would check a list for each row.
-    if (IsA(operand, Const)) lfirst(cell) = eval_const_expressions(nullptr, as_node(lfirst(cell)));
+bool can_evaluate_twice(Node* operand) {
+  return call_postgres([&] {
+    return !contain_subplans(operand) && !is_volatile_expression(operand) &&
+           !expression_returns_set(operand);
   });
+}
+
+// Returns InvalidOid if the installed version of the extension lacks the function.
+Oid find_check_function(int argument_count) {
+  const Oid argument_types[] = {ANYELEMENTOID, ANYOID};
+  return call_postgres([&] {
+    return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum("check_ctid_bound"),
+                           PointerGetDatum(buildoidvector(argument_types, argument_count)),
+                           ObjectIdGetDatum(find_extension_schema()));
+  });
+}
+
+bool is_check(Node* node, int argument_count) {
+  return IsA(node, FuncExpr) && as<FuncExpr>(node)->funcid == find_check_function(argument_count);
+}
+
+// With `other`, the check fails only if one of the two values is a distributed table's ctid.
+void add_check(ListCell* cell, Node* other = nullptr) {
+  Node* operand = as_node(lfirst(cell));
+  const Oid function_oid = find_check_function(other == nullptr ? 1 : 2);
+  if (function_oid == InvalidOid || is_check(operand, 1)) return;
+  call_postgres([&] {
+    List* arguments = lappend(NIL, operand);
+    if (other != nullptr) arguments = lappend(arguments, copy_node(other));
+    lfirst(cell) = makeFuncExpr(function_oid, exprType(operand), arguments, InvalidOid, InvalidOid,
+                                COERCE_EXPLICIT_CALL);
+    // PostgreSQL may have folded the constants already, and would check a list for each row.
+    if (IsA(operand, Const) && other == nullptr)
+      lfirst(cell) = eval_const_expressions(nullptr, as_node(lfirst(cell)));
+  });
+}
+
+// The operands may be a heap's ctids that a table has stored or an outer query passes in, so the
+// check needs both values. That would keep an equality from finding a row by its ctid.
+void add_comparison_check(ListCell* cell, Node* other, bool is_ordering,
+                          const QueryLevels& levels) {
+  Node* operand = as_node(lfirst(cell));
+  if (other == nullptr || is_ctid_column(other)) return add_check(cell);
+  if (is_check(operand, 2) || is_check(other, 2)) return;
+  const bool needs_both_values =
+      is_ordering ? can_evaluate_twice(other)
+                  : is_stored_column(other, levels) || IsA(other, Const) ||
+                        (IsA(other, Param) && as<Param>(other)->paramkind != PARAM_SUBLINK);
+  if (needs_both_values) return add_check(cell, other);
+  // Otherwise `other` gets the check of both values.
+  if (!is_ordering || !can_evaluate_twice(operand)) add_check(cell);
 }
 
 // The second parameter is the other operand, or null for the argument of unnest().
@@ -160,16 +210,41 @@ bool has_tid_operand(Query* query) {
   });
 }
 
+// Returns whether `query` may look up rows by a table's tids, which the client may have made up.
+bool may_look_up_stored_tids(Query* query) {
+  bool has_lookup = false;
+  visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
+    visit_operands(node, [&](ListCell* cell, Node* other, bool) {
+      has_lookup |= other != nullptr && is_ctid_column(other) &&
+                    is_stored_column(as_node(lfirst(cell)), levels);
+    });
+    const auto* link = as<SubLink>(node);
+    if (!IsA(node, SubLink) ||
+        (link->subLinkType != ANY_SUBLINK && link->subLinkType != ARRAY_SUBLINK))
+      return;
+    QueryLevels inner_levels = levels;
+    inner_levels.push_back(as<Query>(link->subselect));
+    foreach_node(TargetEntry, target, inner_levels.back()->targetList) {
+      Node* value = as_node(target->expr);
+      has_lookup |= !target->resjunk && is_stored_column(value, inner_levels) &&
+                    as<Var>(value)->vartype == TIDOID;
+    }
+  });
+  return has_lookup;
+}
+
 // The ctid of a distributed table's row passes the check, so an operand's origin need not be known.
 // That of a heap's row may not pass.
 void add_checks(Query* query, const CtidSources& sources) {
   if (!sources.has_distributed) return;
+  const bool has_stored_lookup = may_look_up_stored_tids(query);
   visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
     visit_operands(node, [&](ListCell* cell, Node* other, bool is_ordering) {
       Node* operand = as_node(lfirst(cell));
       if (is_ctid_column(operand)) return;
       if (!sources.has_heap) {
-        if (is_ordering || may_construct_tid(operand)) add_check(cell);
+        if (is_ordering || may_construct_tid(operand))
+          add_comparison_check(cell, has_stored_lookup ? nullptr : other, is_ordering, levels);
       } else if (other != nullptr && may_construct_tid(operand)) {
         CtidSources column;
         column.add_column(other, levels);
