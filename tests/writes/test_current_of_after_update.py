@@ -7,6 +7,7 @@ import random
 
 import pytest
 
+from harness.cleanup import wait_for_cleanup
 from harness.interleaving import run_interleaving
 from harness.oracle import Oracle
 
@@ -79,3 +80,24 @@ def test_change_waits_for_a_second_update(connect, connect_reference, ending):
         for open_connection in (connect, connect_reference)
     )
     assert actual == expected
+
+
+@pytest.mark.parametrize("placement", ["", "WITH (mpp.replicated = true)"])
+def test_change_after_cleanup_of_the_fetched_version(start_cluster, connect_reference, placement):
+    cluster = start_cluster(1)
+    reader, writer = (Oracle(cluster.connect(), connect_reference()) for _ in range(2))
+    writer.execute(f"""
+        CREATE TABLE t (id int PRIMARY KEY, code int, amount int, UNIQUE (id, code)) {placement};
+        INSERT INTO t SELECT generate_series(1, 4), 0, 0""")
+    modes = dict(enumerate(["KEY SHARE", "UPDATE"] * 2, start=1))
+    reader.execute("BEGIN")
+    for key, mode in modes.items():
+        reader.execute(f"DECLARE c{key} CURSOR FOR SELECT * FROM t WHERE id = {key} FOR {mode}")
+    writer.execute("UPDATE t SET code = 1")
+    reader.execute("FETCH c1; SAVEPOINT locks; FETCH c2; FETCH c3; FETCH c4; ROLLBACK TO locks")
+    writer.execute("UPDATE t SET amount = amount + 1; DELETE FROM t WHERE id > 2")
+    wait_for_cleanup(cluster)
+    for key in modes:
+        reader.assert_same_result(
+            f"UPDATE t SET amount = amount + 100 WHERE CURRENT OF c{key} RETURNING *"
+        )

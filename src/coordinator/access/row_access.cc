@@ -21,6 +21,7 @@
 
 extern "C" {
 #include "pgstat.h"
+#include "tcop/pquery.h"
 }
 
 namespace mpp {
@@ -193,16 +194,45 @@ int64_t find_newest_version(RowCache& cache, int64_t locator) {
               "Identify the row by its key.");
 }
 
+[[noreturn]] void throw_concurrent_update() {
+  throw Error(sqlstate::kSerializationFailure,
+              "could not serialize access due to concurrent update");
+}
+
 [[noreturn]] void throw_repeated_change() {
   throw Error(sqlstate::kFeatureNotSupported,
               "WHERE CURRENT OF cannot change the same row of a distributed table twice", "",
               "Identify the row by its key.");
 }
 
+// WHERE CURRENT OF can refer only to a named portal.
+void note_cursor_version(const RowCache& cache, int64_t scanned_locator, int64_t locked_locator) {
+  if (ActivePortal == nullptr || ActivePortal->strategy != PORTAL_ONE_SELECT ||
+      *ActivePortal->name == '\0') {
+    return;
+  }
+  get_transaction_writes().scanned_locators[{cache.get_table().schema.storage_id, locked_locator}] =
+      scanned_locator;
+}
+
+// Returns `locator`, or an earlier version of the cursor's row if cleanup has removed that one.
+int64_t find_retained_version(RowCache& cache, int64_t locator) {
+  const auto is_retained = [&](int64_t version) {
+    const RowResult& row = cache.load_row(version).result;
+    return row.status != RowStatus::kDeleted || row.origin != kInvalidRowId;
+  };
+  if (is_retained(locator)) return locator;
+  const auto& scanned_locators = get_transaction_writes().scanned_locators;
+  const auto scanned = scanned_locators.find({cache.get_table().schema.storage_id, locator});
+  if (scanned == scanned_locators.end() || !is_retained(scanned->second)) throw_concurrent_update();
+  return scanned->second;
+}
+
 // Returns the version of a cursor's row that `snapshot` sees, or `locator` if the row is deleted.
 // Other transactions can update the row unless the cursor's lock is at least FOR SHARE.
 int64_t find_current_version(RowCache& cache, int64_t locator, Snapshot snapshot) {
   const bool is_visible = is_row_visible(cache, locator, snapshot);
+  if (!is_visible) locator = find_retained_version(cache, locator);
   const RowStatus status = cache.load_row(locator).result.status;
   if (status == RowStatus::kSelfModified) throw_repeated_change();
   if (is_visible || (status != RowStatus::kUpdated && status != RowStatus::kMoved)) return locator;
@@ -218,8 +248,7 @@ int64_t find_current_version(RowCache& cache, int64_t locator, Snapshot snapshot
     if (is_row_visible(cache, last_locator, snapshot)) return last_locator;
   }
   // The row has left its shard, or `snapshot` sees a version between the first and the last.
-  throw Error(sqlstate::kSerializationFailure,
-              "could not serialize access due to concurrent update");
+  throw_concurrent_update();
 }
 
 void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
@@ -393,10 +422,12 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
     }
     if (!lock_table_before_row(relation, locator, request)) return TM_WouldBlock;
     RowCache& cache = get_row_cache(relation);
+    const int64_t scanned_locator = locator;
     const TM_Result result = lock_in_mode(relation, cache, locator, request, slot, *failure);
     if (result == TM_Updated && mode != LockTupleKeyShare && !IsolationUsesXactSnapshot())
       queue_for_missed_row(relation, locator, request);
     if (result != TM_Ok) return result;
+    if (locator != scanned_locator) note_cursor_version(cache, scanned_locator, locator);
     const CachedRow row = cache.load_row(locator);
     cache.store_row(row, locator, slot);
     get_locked_locators(cache).add(static_cast<uint64_t>(locator));

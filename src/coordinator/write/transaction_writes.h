@@ -42,6 +42,9 @@ struct TransactionWrites {
   std::map<Oid, std::map<TransactionId, CommandId>> partition_moves;
   // By the storage and the locator of the old version; see moved_rows.h.
   std::map<std::pair<StorageId, int64_t>, RowMove> row_moves;
+  // For each newer version that a cursor has locked, by its storage and locator: the version that
+  // the cursor's snapshot sees. Cleanup retains only the latter.
+  std::map<std::pair<StorageId, int64_t>, int64_t> scanned_locators;
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;
