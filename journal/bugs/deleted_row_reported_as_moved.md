@@ -10,6 +10,6 @@
 - **First fix:** It kept up to 1 MB of origins in memory, so the horizon still applied after a restart, copy or split. That remains for cluster version 6, and for a segment whose origins cannot be read.
 - **Rejected:** Keeping the moved versions would retain them without limit beside a named snapshot. One record of all origins would be rewritten in each round, so each round
   adds its own, and sets of similar sizes are united.
-- **Limit:** A split cannot tell which deleted versions have a successor in another part, and [reports them all as moved](split_loses_update.md).
+- **Same symptom:** A split [reported all deleted versions as moved](split_reports_deleted_row_as_moved.md).
 - **Test:** `tests/writes/test_removed_moves.py`, of which one is seeded.
 - **Cost:** Cleanup reads two columns of the moved rows that it removes beside an older snapshot. The node keeps about 2 bytes for each of them that was updated before its move.

@@ -10,8 +10,8 @@ the distribution column had been dropped.
 found no newer version in the part, and reported the row as deleted.
 
 **Fix.** A table whose newest segment has no distribution columns is divided by origin as a whole,
-so all versions of a row stay together. In any other table, the split marks each deleted version
-that a snapshot may see as moved, and a writer that finds no newer version fails with 40001. So does
-one that meets a row which was really deleted between its snapshot and the split.
+so all versions of a row stay together. In any other table, the split marks a deleted version
+as moved [if its successor is in another part](split_reports_deleted_row_as_moved.md), and a writer
+that meets it fails with 40001.
 
 **Test.** `test_update_does_not_take_an_updated_row_for_deleted` in `tests/replication/test_split_races.py`.

@@ -147,17 +147,12 @@ def split_shards(cluster):
     cluster.resize(3)
 
 
-DELETED_ROW_AFTER_SPLIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a deleted row gives 40001 after a split"
-)
-
-
 @pytest.mark.parametrize(
     ("node_count", "fault"),
     [
         (1, restart_node),
         (3, copy_shards),
-        pytest.param(1, split_shards, marks=DELETED_ROW_AFTER_SPLIT),
+        (1, split_shards),
     ],
 )
 def test_locks_after_a_change_of_the_replicas(start_cluster, node_count, fault):
@@ -172,3 +167,41 @@ def test_locks_after_a_change_of_the_replicas(start_cluster, node_count, fault):
     cluster.execute("INSERT INTO marker SELECT generate_series(1, 100)")
     fault(cluster)
     history.compare_cursors()
+
+
+@pytest.mark.parametrize("has_cleanup", [False, True])
+def test_split_takes_only_deleted_rows_for_deleted(start_cluster, has_cleanup):
+    """A row whose distribution key has changed may be in another shard, and then gives 40001."""
+    generator = random.Random(has_cleanup)
+    cluster = start_cluster(1)
+    reader, writer = cluster.connect(), cluster.connect()
+    item_ids = range(1, 301)
+    writer.execute(f"""
+        CREATE TABLE items (id int, depot int, amount int) WITH (mpp.distributed_by = 'depot');
+        INSERT INTO items SELECT n, n, 0 FROM generate_series(1, {len(item_ids)}) n""")
+    reader.execute("BEGIN")
+    for item_id in item_ids:
+        reader.execute(
+            f"DECLARE c{item_id} CURSOR FOR SELECT * FROM items WHERE id = {item_id} FOR UPDATE"
+        )
+    moved_ids = set()
+    for node_count in (2, 5):
+        for _ in range(3):
+            ids = generator.sample(item_ids, 170)
+            writer.execute(f"SET mpp.bulk_modification_rows = {generator.choice([-1, 0])}")
+            writer.execute(f"""
+                UPDATE items SET depot = depot + 1000 WHERE id = ANY (ARRAY{ids[:50]});
+                UPDATE items SET amount = amount + 1 WHERE id = ANY (ARRAY{ids[40:150]});
+                DELETE FROM items WHERE id = ANY (ARRAY{ids[145:]})""")
+            moved_ids.update(ids[:50])
+        if has_cleanup:
+            wait_for_cleanup(cluster)
+        cluster.resize(node_count)
+    rows = writer.execute("SELECT id::text, depot::text, amount::text FROM items").fetchall()
+    for item_id in item_ids:
+        reader.execute("SAVEPOINT attempt")
+        outcome = capture_outcome(reader, f"FETCH ALL FROM c{item_id}")
+        reader.execute("ROLLBACK TO attempt; RELEASE attempt")
+        if outcome.sqlstate != "40001" or item_id not in moved_ids:
+            expected_rows = [row for row in rows if row[0] == str(item_id)]
+            assert (outcome.sqlstate, outcome.rows) == (None, expected_rows)

@@ -102,8 +102,40 @@ SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
   return results;
 }
 
-// Returns entries that have only their digests.
-SegmentParts compute_row_digests(const SegmentImage& source, const SegmentParts& parts) {
+PositionSet get_retained_deletions(const RowVersions& versions) {
+  const auto& deleted = versions.get_deleted_positions();
+  return deleted ? *deleted - versions.get_dead_positions() : PositionSet();
+}
+
+Vector read_origins(const StoredSegment& stored) {
+  return flatten_vector(stored.segment->read_column(get_hidden_column(kOriginColumn)));
+}
+
+// Fills the two origin sets of `results`. A version that replaced one which a covered snapshot sees
+// cannot have a frozen creator.
+void collect_origins(const SegmentImage& source, const RowId* row_ids, const SegmentParts& parts,
+                     SegmentParts& results) {
+  const RowVersions& versions = source.versions;
+  const PositionSet deleted = get_retained_deletions(versions);
+  PositionSet successors;
+  for (const auto& [gxid, positions] : versions.get_insertions()) successors |= positions;
+  if (const auto& all_deleted = versions.get_deleted_positions())
+    successors -= *all_deleted - versions.get_moved_positions();
+  if (deleted.isEmpty() && successors.isEmpty()) return;
+  const Vector origin_column = read_origins(*source.stored);
+  const RowId* origins = origin_column.get_values<RowId>();
+  for (size_t index = 0; index < parts.size(); ++index) {
+    for (const uint32_t position : deleted& parts[index].positions)
+      results[index].deleted_origins.add(static_cast<uint64_t>(origins[position]));
+    for (const uint32_t position : successors& parts[index].positions) {
+      if (origins[position] != row_ids[position])
+        results[index].successor_origins.add(static_cast<uint64_t>(origins[position]));
+    }
+  }
+}
+
+// Returns entries that have only their digests and origins.
+SegmentParts summarize_parts(const SegmentImage& source, const SegmentParts& parts) {
   const Vector row_ids =
       flatten_vector(source.stored->segment->read_column(get_hidden_column(kRowIdColumn)));
   SegmentParts results(parts.size());
@@ -113,7 +145,54 @@ SegmentParts compute_row_digests(const SegmentImage& source, const SegmentParts&
     for (const uint32_t position : live)
       results[index].row_digest += hash_integer(row_ids.get_values<RowId>()[position]);
   }
+  collect_origins(source, row_ids.get_values<RowId>(), parts, results);
   return results;
+}
+
+struct DividedSegment {
+  const SegmentImage* source;
+  SharedSegmentParts parts;
+  // The result of summarize_parts().
+  SharedSegmentParts summaries;
+};
+
+// Returns the origins of the rows that have a deleted version in one part, and a successor in
+// another, because an update has changed their distribution key.
+RowLocks::OriginSet find_divided_origins(std::span<const DividedSegment> segments,
+                                         size_t part_count) {
+  SegmentParts totals(part_count);
+  for (const DividedSegment& segment : segments) {
+    for (size_t index = 0; index < part_count; ++index) {
+      totals[index].deleted_origins |= segment.summaries->at(index).deleted_origins;
+      totals[index].successor_origins |= segment.summaries->at(index).successor_origins;
+    }
+  }
+  RowLocks::OriginSet origins;
+  for (const SegmentPart& part : totals) {
+    for (const SegmentPart& other_part : totals) {
+      if (&other_part != &part) origins |= part.deleted_origins & other_part.successor_origins;
+    }
+  }
+  return origins;
+}
+
+// Returns the segment's versions, in which the deleted ones with `origins` count as moved. A writer
+// that took such a row for deleted would lose its update.
+RowVersions mark_moves(const DividedSegment& segment, const RowLocks::OriginSet& origins) {
+  RowVersions versions = segment.source->versions;
+  if (origins.isEmpty() || std::ranges::all_of(*segment.summaries, [&](const SegmentPart& part) {
+        return (part.deleted_origins & origins).isEmpty();
+      })) {
+    return versions;
+  }
+  const Vector origin_column = read_origins(*segment.source->stored);
+  PositionSet moved;
+  for (const uint32_t position : get_retained_deletions(versions)) {
+    if (origins.contains(static_cast<uint64_t>(origin_column.get_values<RowId>()[position])))
+      moved.add(position);
+  }
+  versions.add_deletions(segment.source->versions.get_deletions(), moved);
+  return versions;
 }
 
 }  // namespace
@@ -142,8 +221,7 @@ NumberedRows read_stored_rows(const StoredSegment& stored, std::span<const uint3
 
 RowVersions mark_deletions_as_moves(const RowVersions& source) {
   RowVersions versions = source;
-  if (const auto& deleted = source.get_deleted_positions())
-    versions.add_deletions(source.get_deletions(), *deleted - source.get_dead_positions());
+  versions.add_deletions(source.get_deletions(), get_retained_deletions(source));
   return versions;
 }
 
@@ -175,6 +253,7 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
     TableDivision& division = result.divisions.emplace_back(
         storage_id, is_round_robin(table, request), std::vector<uint64_t>(part_count),
         table.record.dropper_gxid != kInvalidGxid);
+    std::vector<DividedSegment> segments;
     for (const SegmentImage& segment : table.segments) {
       const StoredSegment& stored = *segment.stored;
       SegmentDesign design = stored.metadata.design;
@@ -194,19 +273,23 @@ SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
         return std::make_shared<const SegmentParts>(
             split_segment(stored, storage_id, design, request.parts, builder));
       });
-      // The deleted rows of a segment only increase, so their number identifies them.
-      const SharedSegmentParts digests =
-          cache(fmt::format("{}:{}", key, segment.versions.get_deleted_count()), [&] {
-            return std::make_shared<const SegmentParts>(compute_row_digests(segment, *parts));
-          });
-      const RowVersions versions =
-          division.is_round_robin ? segment.versions : mark_deletions_as_moves(segment.versions);
+      // The deleted rows of a segment only increase, so their number identifies them. Cleanup can
+      // only make the origin sets smaller.
+      const SharedSegmentParts summaries = cache(
+          fmt::format("{}:{}", key, segment.versions.get_deleted_count()),
+          [&] { return std::make_shared<const SegmentParts>(summarize_parts(segment, *parts)); });
+      segments.push_back({&segment, parts, summaries});
+    }
+    const RowLocks::OriginSet divided_origins = find_divided_origins(segments, part_count);
+    for (const DividedSegment& segment : segments) {
+      const RowVersions versions = mark_moves(segment, divided_origins);
+      const uint32_t row_count = segment.source->stored->metadata.row_count;
       for (size_t index = 0; index < part_count; ++index) {
-        const SegmentPart& part = parts->at(index);
+        const SegmentPart& part = segment.parts->at(index);
         if (!part.stored) continue;
-        division.row_digests[index] += digests->at(index).row_digest;
+        division.row_digests[index] += segment.summaries->at(index).row_digest;
         result.images[index].tables.back().segments.push_back(
-            {part.stored, select_versions(versions, stored.metadata.row_count, part.positions)});
+            {part.stored, select_versions(versions, row_count, part.positions)});
       }
     }
   }
@@ -219,9 +302,13 @@ void omit_damaged_segments(ReplicaImage& source, SplitReplica& request,
     // An omitted segment may be the one that shows the table's rule.
     if (!table.segments.empty() && is_round_robin(table, request))
       request.round_robin_storage_ids.push_back(table.record.table_id.storage_id);
-    std::erase_if(table.segments, [&](const SegmentImage& segment) {
+    const size_t omitted_count = std::erase_if(table.segments, [&](const SegmentImage& segment) {
       return damaged_file_names.contains(segment.stored->metadata.file_name);
     });
+    if (omitted_count == 0) continue;
+    // It may also hold a successor that belongs to an intact sibling.
+    for (SegmentImage& segment : table.segments)
+      segment.versions = mark_deletions_as_moves(segment.versions);
   }
 }
 

@@ -28,6 +28,10 @@ struct SegmentPart {
   PositionSet positions;
   // See TableDivision::row_digests.
   uint64_t row_digest = 0;
+  // Of the deleted versions that a snapshot may see.
+  RowLocks::OriginSet deleted_origins;
+  // Of the versions that may have replaced such a one, and are live or have moved.
+  RowLocks::OriginSet successor_origins;
 };
 using SegmentParts = std::vector<SegmentPart>;
 using SharedSegmentParts = std::shared_ptr<const SegmentParts>;
@@ -65,7 +69,7 @@ ReplicaImage extract_recovered_image(ReplicaImage source, const RecoverReplica& 
 // Returns all stored columns of the rows at the ascending `positions`. Throws Error.
 NumberedRows read_stored_rows(const StoredSegment& stored, std::span<const uint32_t> positions);
 
-// The next version of a deleted row may have another key, and so be in another part. A writer that
+// For a division in which the next version of a deleted row may be in any other part. A writer that
 // took such a row for deleted would lose its update.
 RowVersions mark_deletions_as_moves(const RowVersions& source);
 
