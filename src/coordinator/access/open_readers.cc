@@ -1,14 +1,17 @@
 #include "coordinator/access/open_readers.h"
 
+#include <algorithm>
 #include <map>
+#include <span>
 
+#include "coordinator/access/prefetch/plan_effects.h"
+#include "coordinator/access/prefetch/recheck_plan.h"
 #include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
 #include "access/sysattr.h"
 #include "executor/executor.h"
-#include "nodes/nodeFuncs.h"
 #include "utils/resowner.h"
 }
 
@@ -19,6 +22,7 @@ struct Reader {
   PlanState* root;
   // That of its references to tables.
   ResourceOwner owner;
+  bool has_row_marks;
 };
 
 std::map<const EState*, Reader> readers;
@@ -36,31 +40,33 @@ void remove_released_readers(ResourceReleasePhase /*phase*/, bool /*is_commit*/,
                 [](const auto& entry) { return entry.second.owner == CurrentResourceOwner; });
 }
 
-// C-style code. `scans` is the address of a List.
-bool collect_query_scans(PlanState* node, void* scans) {
-  if (node == nullptr) return false;
-  if (IsA(node, CustomScanState) && as<CustomScan>(node->plan)->methods == &kQueryScanMethods)
-    *static_cast<List**>(scans) = list_append_unique_ptr(*static_cast<List**>(scans), node);
-  return planstate_tree_walker(node, collect_query_scans, scans);
-}
-
-// C-style code. The scan of a whole query opens its tables itself.
-size_t count_references(const EState& executor, PlanState* root, Relation table) {
+// The scan of a whole query opens its tables itself, and so does its copy in a recheck.
+size_t count_scan_references(const EState& executor, PlanState* root, Relation table) {
   size_t count = 0;
-  for (Index index = 0; index < executor.es_range_table_size; ++index)
-    count += executor.es_relations[index] == table ? 1 : 0;
-  List* scans = NIL;
-  collect_query_scans(root, static_cast<void*>(&scans));
-  foreach_ptr(PlanState, subplan, executor.es_subplanstates) {
-    collect_query_scans(subplan, static_cast<void*>(&scans));
-  }
-  foreach_ptr(PlanState, scan, scans) {
-    const auto* plan = as<CustomScan>(scan->plan);
+  for (PlanState* node : list_plan_nodes(executor, root)) {
+    if (const EPQState* recheck = find_recheck(node); recheck && recheck->recheckestate)
+      count += count_scan_references(*recheck->recheckestate, recheck->recheckplanstate, table);
+    const auto* plan = as<CustomScan>(node->plan);
+    if (!IsA(node, CustomScanState) || plan->methods != &kQueryScanMethods) continue;
     foreach_oid(table_oid, get_field<List>(plan->custom_private, kRelationOidsField)) {
       count += table_oid == table->rd_id ? 1 : 0;
     }
   }
   return count;
+}
+
+size_t count_references(const EState& executor, PlanState* root, Relation table) {
+  return std::ranges::count(std::span(executor.es_relations, executor.es_range_table_size), table) +
+         count_scan_references(executor, root, table);
+}
+
+// Returns whether `executor` is a part of a locking query, like the repetition of its subquery.
+bool is_within_locking_query(const EState& executor) {
+  return std::ranges::any_of(readers, [&](const auto& entry) {
+    MemoryContext context = executor.es_query_cxt;
+    while (context != nullptr && context != entry.first->es_query_cxt) context = context->parent;
+    return context != nullptr && entry.second.has_row_marks;
+  });
 }
 
 bool reads_ctids(const PlannedStmt& plan) {
@@ -86,16 +92,15 @@ void register_open_reader(const QueryDesc& query) {
     has_callback = true;
   }
   make_in_context<Registration>(query.estate->es_query_cxt, query.estate);
-  readers[query.estate] = {query.planstate, CurrentResourceOwner};
+  const bool has_row_marks = plan.rowMarks != NIL || is_within_locking_query(*query.estate);
+  readers[query.estate] = {query.planstate, CurrentResourceOwner, has_row_marks};
 }
 
 std::vector<ReaderReference> list_reader_references(Relation table) {
   std::vector<ReaderReference> references;
   for (const auto& [executor, reader] : readers) {
-    const size_t count =
-        call_postgres([&] { return count_references(*executor, reader.root, table); });
-    references.insert(references.end(), count,
-                      {executor->es_snapshot, executor->es_plannedstmt->rowMarks != NIL});
+    references.insert(references.end(), count_references(*executor, reader.root, table),
+                      {executor->es_snapshot, reader.has_row_marks});
   }
   return references;
 }

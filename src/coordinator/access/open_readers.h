@@ -17,7 +17,8 @@ void register_open_reader(const QueryDesc& query);
 
 struct ReaderReference {
   Snapshot snapshot = nullptr;
-  // The query has a locking clause, and so finds rows by their ctids.
+  // The query, or the one that it is a part of, has a locking clause, and so finds rows by their
+  // ctids.
   bool has_row_marks = false;
 };
 
