@@ -12,8 +12,8 @@ took every such list for an outdated one.
 `mppctl` writes the nodes that this file has in use to the data directory, and `list_optional_nodes` omits them, for starts and elections.
 [The design entry](../joint-rollback.md#drained-and-added-nodes) has the case that remains.
 
-The independent test of this fix found two regressions. A running standby kept the list of its start, and so awaited a node that was drained later; the list now
-applies only until the disk is confirmed. And `mppctl` listed the deleted entries that it keeps during a shrink; it now reads the file itself.
+The independent test of this fix found two regressions. A running standby kept the list of its start, and so awaited a node that was drained later; a node now
+leaves the list once a confirmed disk has had it in use. And `mppctl` listed the deleted entries that it keeps during a shrink; it now reads the file itself.
 `tests/standby/test_election_after_shrink.py` has both.
 
 **Test.** `test_rolled_back_machine_awaits_a_formerly_drained_node` and `test_rolled_back_machine_awaits_a_formerly_removed_node` in

@@ -2,10 +2,21 @@
 
 - **Found by:** The independent test of the fixes for restarts and elections.
 - **Symptom:** A paused standby was detached, a resize put a drained node into use, and an update committed. The coordinator was killed, and the standby's only voter returned with
-  a disk from before the detachment. `mppctl promote` succeeded, and queries lacked the update, even while the other node ran and objected.
-- **Cause (from the code):** A standby's disk counts as confirmed from its first catch-up until its postmaster ends, also across a detachment that it has missed. It then asks only the voters of its
-  last record, and ignores the objection of a node that its map does not list. A restarted standby gets no votes.
-- **Release 0.3.0** has the loss too, also after a plain growth. It stops the server if the formerly drained node objects; 0.3.1 does not, probably because
-  it accepts objections only from nodes in use, so that a restored cluster can ignore the original's disks.
-- **Fix:** None has been tried. The standby could lose its confirmation when a voter has restarted, and each node of its cluster could be allowed to reject its history.
-- **Test:** `tests/standby/test_detached_standby_after_resize.py`, with expected failures.
+  a disk from before the detachment. `mppctl promote` succeeded, and queries lacked the update, even while the other node ran and objected. A plain growth had the same effect.
+  The search for the same mistake found it in the coordinator too: one that had been paused during its standby's promotion won the detachment.
+- **Cause:** A disk counted as confirmed until its postmaster ended, also across an election that the server had missed. The server then asked only the voters of its
+  last record, which may all have restarted. Release 0.3.0 has that too. Two changes of 0.3.1 made it worse: the objection of a node outside the map no longer rejected a disk, and a confirmed disk ignored the file of `--config`.
+- **Fix:**
+  - A majority of voters that have kept running proves that the partner has not won. Any other win is `kWonAfterRestarts`, and a confirmed disk then also needs the answers of all nodes that a start
+    would await (`failover/missed_election_check`). That precedes the promotion, which cannot be undone.
+  - `promote` and `detach-standby` pass the nodes of their `--config` to the running server, with the addresses.
+  - A node leaves that list only when a confirmed disk has had it in use, since only then is the file explained without a later resize.
+  - Each node of the layout with this cluster's id can reject the disk, also after a forced start. The original's disks have another id after a restore.
+- **Rejected:** Revoking the confirmation. A standby whose isolated coordinator still answers would regain it in the next tick, and a running dispatcher has already activated the restarted nodes, which then count as having kept running.
+- **What remains:** The added node is in no list that the election can read. The standby has the configuration of its start, its voters have restarted with old disks and their stored configurations, and the
+  promotion is automatic or has no `--config`. Nothing has that node's address. Or the node was drained and stopped, stays down, and no such file has it in use. All that the standby can read then equals
+  a cluster whose coordinator and data nodes have lost power, which must be promoted. [The design entry](../joint-rollback.md#drained-and-added-nodes) has the same case for a start.
+- **Test:** `tests/standby/test_detached_standby_after_resize.py`, where `test_added_node_that_no_reachable_file_lists_objects` is the expected failure.
+  `RolledBackVotersElectNoSecondServerAfterACommit` is seeded.
+- **Cost:** None while most voters have kept running. Otherwise a promotion or detachment waits for a lost node that is not drained, until `--force`, and for a stopped drained one during `mpp.peer_timeout`.
+  After an intended rollback, a drained node with a later disk stops the coordinator, as in 0.3.0.

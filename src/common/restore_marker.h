@@ -12,8 +12,9 @@ inline constexpr char kEditedNodesMarkerName[] = "mpp_edited_nodes";
 // cluster's directory, and so outlasts a rollback of the data directory, which gets it at each
 // start.
 inline constexpr char kResizeMapVersionFileName[] = "resize_map_version";
-// Has the indexes of the data nodes that are not drained in the file that the operator has passed
-// to this start. It is absent after a start with the stored configuration, which may be outdated.
+// Has a line with the index, host and engine port of each data node that is not drained in the file
+// that the operator has passed to this start, or to a later election. It is absent after a start
+// with the stored configuration, which may be outdated.
 inline constexpr char kRequiredNodesFileName[] = "mpp_required_nodes";
 
 }  // namespace mpp

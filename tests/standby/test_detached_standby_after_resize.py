@@ -1,48 +1,164 @@
-"""A running standby has missed its detachment and a resize, and its only voter is rolled back."""
+"""A running server has missed its partner's election and a resize, and its voter is rolled back."""
 
-from contextlib import suppress
+from contextlib import contextmanager
 
+import psycopg
 import pytest
 
-from harness.accounts import create_accounts
+from harness import wait_until
+from harness.accounts import create_accounts, make_balance_query
+from harness.cluster import run_mppctl
 from harness.growth import start_nodes
 from harness.manual_hosts import ManualHosts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its disk counts as confirmed")
-@pytest.mark.parametrize("is_informed_node_up", [False, True])
-def test_promotion_loses_no_commit(tmp_path, is_informed_node_up):
+@pytest.fixture
+def hosts(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
-        hosts.start()
-        create_accounts(hosts)
+        yield hosts
+
+
+def start_with_one_voter(hosts, history):
+    """The second node is drained and "stopped", or is "unlisted"."""
+    if history == "unlisted":
+        hosts.set_data_nodes(1)
+    hosts.start()
+    create_accounts(hosts)
+    hosts.execute("CREATE TABLE notes USING heap AS SELECT 0 AS id")
+    if history != "unlisted":
         hosts.set_data_nodes(2, drained_index=1)
         hosts.run("resize", hosts.coordinator)
-        hosts.wait_for_attachment()
-        # The standby starts with the file of the coming growth, and catches up.
-        hosts.set_data_nodes(2)
-        hosts.standby.kill()
-        start_nodes(hosts, [hosts.standby, hosts.data_nodes[1]])
-        hosts.wait_for_attachment()
-        hosts.execute("UPDATE accounts SET balance = 1")
-        hosts.wait_for_replay()
-        hosts.wait_for_state("attached", hosts.standby)
-        first_node = hosts.data_nodes[0]
-        with hosts.standby.pause():
+        hosts.data_nodes[1].kill()
+        query = "SELECT 1 FROM mpp.nodes WHERE state = 'down'"
+        wait_until(lambda: hosts.execute(query))
+    hosts.wait_for_attachment()
+
+
+@contextmanager
+def miss_election(hosts, paused_server, is_informed_node_up, has_config_file=True):
+    """The body makes the partner win. That one commits with two nodes, and is killed."""
+    hosts.execute("UPDATE accounts SET balance = 1")
+    hosts.wait_for_replay()
+    hosts.wait_for_state("attached", hosts.standby)
+    first_node = hosts.data_nodes[0]
+    with paused_server.pause():
+        if paused_server == hosts.standby:
             # Otherwise the standby would find later WAL in its socket buffer.
             hosts.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication")
-            with first_node.pause():
-                old_disk = first_node.copy_disk()
-            hosts.run("detach-standby", hosts.coordinator, "--timeout=20")
-            hosts.run("resize", hosts.coordinator)
-            hosts.execute("UPDATE accounts SET balance = 7")
-            hosts.coordinator.kill()
-            if not is_informed_node_up:
-                hosts.data_nodes[1].kill()
-            first_node.restore_disk(old_disk)
-        start_nodes(hosts, [first_node])
-        if hosts.run("promote", hosts.standby, "--timeout=60", check=False).returncode != 0:
-            return
-        hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
-        # The promoted server may also refuse to answer.
-        with suppress(TimeoutError):
-            assert hosts.fetch_balance() == 7
+        with first_node.pause():
+            old_disk = first_node.copy_disk()
+        yield
+        hosts.set_data_nodes(2)
+        start_nodes(hosts, [hosts.data_nodes[1]])
+        hosts.run("resize", hosts.coordinator)
+        hosts.execute("UPDATE accounts SET balance = 7; UPDATE notes SET id = 7")
+        hosts.coordinator.kill()
+        if not is_informed_node_up:
+            hosts.data_nodes[1].kill()
+        first_node.restore_disk(old_disk)
+    start_nodes(hosts, [first_node], has_config_file)
+
+
+def miss_detachment(hosts, is_informed_node_up, has_config_file=True):
+    with miss_election(hosts, hosts.standby, is_informed_node_up, has_config_file):
+        hosts.run("detach-standby", hosts.coordinator, "--timeout=20")
+
+
+def run_election(hosts, command, server, has_config_file):
+    """Returns the error output. The timeout exceeds the wait for optional nodes."""
+    layout = hosts.get_layout(server)[: None if has_config_file else 2]
+    return run_mppctl(command, *layout, "--timeout=8", check=False).stderr
+
+
+def assert_standby_is_not_promoted(hosts, has_config_file):
+    error = run_election(hosts, "promote", hosts.standby, has_config_file)
+    assert "did not get enough votes" in error
+    assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
+    with pytest.raises(psycopg.OperationalError):
+        hosts.execute("TABLE notes", hosts.standby)
+    hosts.standby.kill()
+    start_nodes(hosts, [hosts.coordinator, *hosts.data_nodes])
+    query = "TABLE notes"
+    assert wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.Error,)) == [(7,)]
+
+
+@pytest.mark.parametrize("is_informed_node_up", [False, True])
+def test_promotion_loses_no_commit(hosts, is_informed_node_up):
+    start_with_one_voter(hosts, "stopped")
+    # The standby starts with the file of the coming growth, and catches up.
+    hosts.set_data_nodes(2)
+    hosts.standby.kill()
+    start_nodes(hosts, [hosts.standby])
+    hosts.wait_for_attachment()
+    miss_detachment(hosts, is_informed_node_up)
+    assert_standby_is_not_promoted(hosts, has_config_file=False)
+
+
+def test_formerly_drained_node_objects_without_a_file(hosts):
+    start_with_one_voter(hosts, "stopped")
+    miss_detachment(hosts, is_informed_node_up=True)
+    assert_standby_is_not_promoted(hosts, has_config_file=False)
+
+
+@pytest.mark.parametrize("is_informed_node_up", [False, True])
+def test_promotion_asks_the_added_node_of_its_file(hosts, is_informed_node_up):
+    start_with_one_voter(hosts, "unlisted")
+    miss_detachment(hosts, is_informed_node_up)
+    assert_standby_is_not_promoted(hosts, has_config_file=True)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="neither the standby nor its voter has the address of the added node",
+)
+def test_added_node_that_no_reachable_file_lists_objects(hosts):
+    start_with_one_voter(hosts, "unlisted")
+    miss_detachment(hosts, is_informed_node_up=True, has_config_file=False)
+    run_election(hosts, "promote", hosts.standby, has_config_file=False)
+    if "is being promoted" in hosts.standby.read_log():
+        pytest.fail("the standby was promoted without the last commit")
+
+
+@pytest.mark.parametrize("history", ["stopped", "unlisted"])
+def test_replaced_coordinator_does_not_continue_alone(hosts, history):
+    start_with_one_voter(hosts, history)
+    replaced = hosts.coordinator
+    with miss_election(hosts, replaced, is_informed_node_up=False):
+        hosts.promote("--timeout=60")
+    assert "did not get enough votes" in run_election(hosts, "detach-standby", replaced, True)
+    with pytest.raises(psycopg.OperationalError):
+        hosts.execute(make_balance_query(), replaced)
+
+
+def test_late_objection_of_a_drained_node_rejects_the_disk(hosts):
+    start_with_one_voter(hosts, "stopped")
+    miss_detachment(hosts, is_informed_node_up=False)
+    hosts.set_data_nodes(2, drained_index=1)
+    hosts.promote("--force")
+    start_nodes(hosts, [hosts.data_nodes[1]])
+
+    def is_rejected():
+        try:
+            hosts.execute("TABLE notes")
+        except psycopg.OperationalError as error:
+            return "old copy" in str(error)
+        return False
+
+    wait_until(is_rejected)
+
+
+@pytest.mark.parametrize("command", ["promote", "detach-standby"])
+def test_restarted_voter_elects_beside_a_stopped_drained_node(hosts, command):
+    """Both servers have started with a file that has that node in use."""
+    start_with_one_voter(hosts, "stopped")
+    hosts.execute("UPDATE accounts SET balance = 7")
+    winner, loser = hosts.standby, hosts.coordinator
+    if command == "detach-standby":
+        winner, loser = loser, winner
+    for node in (loser, hosts.data_nodes[0]):
+        node.kill()
+    start_nodes(hosts, hosts.data_nodes[:1])
+    run_mppctl(command, *hosts.get_layout(winner)[:2], "--timeout=60")
+    hosts.coordinator = winner
+    assert hosts.fetch_balance() == 7

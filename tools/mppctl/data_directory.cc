@@ -62,25 +62,22 @@ fs::path get_staging_directory(const fs::path& data_directory) {
   return data_directory.string() + kStagingExtension;
 }
 
-// Gives a coordinator what may show that its data directory is from before a resize.
+}  // namespace
+
 void write_resize_evidence(const Server& server, const LaunchContext& context) {
   const fs::path& directory = server.get_data_directory();
-  fs::remove(directory / mpp::kResizeMapVersionFileName);
-  fs::remove(directory / mpp::kRequiredNodesFileName);
-  if (!server.get_node().is_coordinator()) return;
   if (const auto map_version = read_file(directory.parent_path() / mpp::kResizeMapVersionFileName))
     write_file(directory / mpp::kResizeMapVersionFileName, *map_version, 0600, context.account);
   if (context.config_path.empty()) return;
   // The command's own configuration may also have the entries that a shrink has deleted.
   const ClusterConfig config = read_config(context.config_path);
-  std::string indexes;
+  std::string lines;
   for (const NodeConfig& node : config.get_data_nodes()) {
-    if (!node.is_drained) indexes += fmt::format("{}\n", node.data_index);
+    if (!node.is_drained)
+      lines += fmt::format("{} {} {}\n", node.data_index, node.host, node.engine_port);
   }
-  write_file(directory / mpp::kRequiredNodesFileName, indexes, 0600, context.account);
+  write_file(directory / mpp::kRequiredNodesFileName, lines, 0600, context.account);
 }
-
-}  // namespace
 
 fs::path get_restore_directory(const Server& server) {
   return fs::weakly_canonical(server.get_data_directory()).string() + kRestoreExtension;
@@ -115,7 +112,9 @@ void configure_server(const ClusterConfig& config, const Server& server,
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
   write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
-  write_resize_evidence(server, context);
+  fs::remove(directory / mpp::kResizeMapVersionFileName);
+  fs::remove(directory / mpp::kRequiredNodesFileName);
+  if (server.get_node().is_coordinator()) write_resize_evidence(server, context);
   upgrade_client_rules(directory, context.account);
   if (needs_tls(config, server.get_node())) {
     write_replication_credentials(directory, config.secret, context.account,

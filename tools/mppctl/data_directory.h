@@ -28,6 +28,9 @@ void set_owner(const fs::path& path, std::optional<Account> account);
 void configure_server(const ClusterConfig& config, const Server& server,
                       const LaunchContext& context);
 
+// Gives a coordinator or standby, which may be running, what may show that it lacks a resize.
+void write_resize_evidence(const Server& server, const LaunchContext& context);
+
 // As compute_settings(), with the replica name that is stored in the data directory.
 Settings compute_server_settings(const ClusterConfig& config, const Server& server,
                                  const LaunchContext& context);

@@ -82,7 +82,8 @@ void win_election(const ClusterConfig& config, const NodeConfig& node, Connectio
   if (result == "timeout") {
     throw_error(
         "node \"{}\" did not get enough votes of the data nodes\n"
-        "Start or reconnect them. If its disk is not an old copy, and its partner is certain to "
+        "Start or reconnect them; if most have restarted, each that the configuration has in use. "
+        "If its disk is not an old copy, and its partner is certain to "
         "stay down and has not continued alone, use --force.",
         node.name);
   }
@@ -309,7 +310,7 @@ void drop_replication_slot(Connection& connection, Clock::time_point deadline) {
   if (!wait_until(try_drop, deadline)) connection.execute_statement(statements.c_str());
 }
 
-// The objection of a node outside the shard map does not reject the disk. The server publishes its
+// The objection of a node from before a restore does not reject the disk. The server publishes its
 // status periodically.
 bool wait_for_disk_rejection(Connection& connection) {
   constexpr std::chrono::seconds kStatusTimeout{2};
@@ -607,8 +608,9 @@ void promote_standby(const Options& options) {
   if (!server.get_status().pid) {
     throw_error("standby \"{0}\" is not running; run \"mppctl start --node {0}\" first", name);
   }
-  Connection connection =
-      connect_for_promotion(config, server, make_launch_context(config, directory, options, lock));
+  const LaunchContext context = make_launch_context(config, directory, options, lock);
+  write_resize_evidence(server, context);
+  Connection connection = connect_for_promotion(config, server, context);
   const Server partner(*config.find_partner(server.get_node()), directory);
   const bool is_fenced =
       fence_local_partner(connection, partner, CoordinatorRole::kPrimary, deadline);
@@ -643,7 +645,11 @@ void detach_standby(const Options& options) {
   const FileDescriptor lock = lock_directory(directory);
   const LaunchContext context = make_launch_context(config, directory, options, lock);
   const bool was_stopped = !server.get_status().pid;
-  if (was_stopped) configure_server(config, server, context);
+  if (was_stopped) {
+    configure_server(config, server, context);
+  } else {
+    write_resize_evidence(server, context);
+  }
   server.start(context);
   Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
   const Server standby(*partner, directory);

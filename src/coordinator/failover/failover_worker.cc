@@ -18,6 +18,7 @@
 #include "coordinator/failover/apply_delay.h"
 #include "coordinator/failover/client_redirection.h"
 #include "coordinator/failover/dispatcher_monitor.h"
+#include "coordinator/failover/missed_election_check.h"
 #include "coordinator/failover/partner_link.h"
 #include "coordinator/failover/promotion.h"
 #include "coordinator/failover/read_confirmation.h"
@@ -80,6 +81,12 @@ std::string make_partner_connection_string(CoordinatorRole role) {
 
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
+// The promotion would end pg_wal_replay_pause(), but its election needs the replay first.
+void resume_replay() {
+  if (GetRecoveryPauseState() != RECOVERY_NOT_PAUSED && !is_replay_blocked())
+    SetRecoveryPause(false);
+}
+
 // An old disk may not know the partner as its standby, and the nodes refuse its connections.
 bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStatus& own_status) {
   return partner && partner->state.role != CoordinatorRole::kStandby &&
@@ -103,7 +110,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     CoordinatorFailoverObservation observation = link_.take_observation();
     observation.is_in_recovery = RecoveryInProgress();
     // A standby that could not serve must not replace its coordinator, even by force.
-    if (failover_.get_status().state.role == CoordinatorRole::kStandby) file_check_.run_tick();
+    if (failover_.get_status().state.role == CoordinatorRole::kStandby)
+      file_check_.run_tick(observation.partner && is_history_confirmed());
     if (!file_check_.has_damage()) observation.command = get_submitted_command();
     observation.is_partner_isolated = probe_lost_majority(observation);
     observation.has_followed_old_disk =
@@ -138,6 +146,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
                                            may_promote ? convert_to_ticks(promotion_delay_ms) : 0};
     const CoordinatorState previous_state = failover_.get_status().state;
     failover_.run_tick(observation, delays);
+    missed_election_check_.end_tick();
     log_blocked_promotion(delays);
     if (needs_replay_ && observation.is_in_recovery && !is_blocked)
       terminate_conflicting_sessions();
@@ -393,10 +402,17 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     if (!is_standby) return votes;
     const bool has_all_epochs = correct_repeated_votes(disk_progress_, votes);
     needs_replay_ = !has_all_epochs || disk_progress_;
-    // The promotion would end pg_wal_replay_pause(), but needs these votes first.
-    if (!has_all_epochs && GetRecoveryPauseState() != RECOVERY_NOT_PAUSED && !is_replay_blocked())
-      SetRecoveryPause(false);
+    if (!has_all_epochs) resume_replay();
     return votes;
+  }
+
+  bool poll_node_acceptance(Candidate candidate) override {
+    if (candidate == Candidate::kCoordinator)
+      return missed_election_check_.poll_acceptance(std::nullopt);
+    needs_replay_ = true;
+    resume_replay();
+    return missed_election_check_.poll_acceptance(
+        disk_progress_.value_or(read_replayed_progress()));
   }
 
   bool has_standby_all_commits() override {
@@ -408,6 +424,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
   WalDiskMonitor disk_monitor_;
   DispatcherMonitor dispatcher_monitor_;
   StandbyFileCheck file_check_;
+  MissedElectionCheck missed_election_check_;
   PartnerLink link_;
   // A standby has no dispatcher. After a promotion, either watchdog may close a connection.
   std::unique_ptr<HangWatchdogThread> hang_watchdog_ =

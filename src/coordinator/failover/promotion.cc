@@ -51,8 +51,8 @@ void end_recovery_without_sessions(std::chrono::milliseconds promotion_delay) {
   if (!check || !wait_for_replies([&] { return check->evaluate_replies(record); })) return;
   const auto client = start_requests(record.voters, {record.id, Candidate::kStandby, progress});
   if (wait_for_replies([&] {
-        return count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) ==
-               ElectionResult::kWon;
+        return count_votes(record, list_replies<VoteReply>(*client), Candidate::kStandby, false) >=
+               ElectionResult::kWonAfterRestarts;
       }))
     request_promotion();
 }

@@ -43,10 +43,18 @@ std::optional<bool> ReplayCheck::evaluate_replies(const ElectionRecord& record) 
   if (cluster.has_running_quorum(replies, record)) return true;
   if (has_recorded_objection(wal_position) || !cluster.have_required_nodes_answered(replies))
     return false;
-  const bool have_all_answered =
-      std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); });
-  if (have_all_answered || std::chrono::steady_clock::now() >= objection_deadline) return true;
-  return std::nullopt;
+  return is_objection_period_over(replies) ? std::optional(true) : std::nullopt;
+}
+
+bool ReplayCheck::have_all_nodes_accepted(ReplayedCluster::Replies replies) const {
+  if (cluster.has_final_objection(replies)) record_objection(wal_position);
+  return !has_recorded_objection(wal_position) && !cluster.has_objection(replies) &&
+         cluster.list_silent_nodes(replies).empty() && is_objection_period_over(replies);
+}
+
+bool ReplayCheck::is_objection_period_over(ReplayedCluster::Replies replies) const {
+  return std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); }) ||
+         std::chrono::steady_clock::now() >= objection_deadline;
 }
 
 std::optional<ReplayCheck> start_replay_check(CommitProgress disk_progress) {

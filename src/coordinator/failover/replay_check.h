@@ -28,6 +28,11 @@ struct ReplayCheck {
   // Returns whether the replies so far allow an election for `record`, or nullopt if they do so
   // unless a silent node objects before the deadline.
   [[nodiscard]] std::optional<bool> evaluate_replies(const ElectionRecord& record) const;
+  // Returns whether no node has objected, and only optional ones have missed the deadline.
+  [[nodiscard]] bool have_all_nodes_accepted(ReplayedCluster::Replies replies) const;
+
+ private:
+  [[nodiscard]] bool is_objection_period_over(ReplayedCluster::Replies replies) const;
 };
 
 // Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.

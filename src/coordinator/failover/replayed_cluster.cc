@@ -42,6 +42,14 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
       if (!is_optional && (nodes[index].is_drained || index >= layout->nodes.size()))
         cluster->required_nodes_.insert(index);
     }
+    // The operator's file may be later than this server's start.
+    for (const auto& [index, node] : read_required_nodes()) {
+      if (index < nodes.size()) continue;
+      cluster->awaited_nodes_.insert(cluster->nodes_.size());
+      cluster->required_nodes_.insert(cluster->nodes_.size());
+      cluster->nodes_.push_back({node.host, node.port});
+    }
+    cluster->layout_nodes_ = layout->nodes;
     cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();
   }
@@ -89,6 +97,14 @@ bool ReplayedCluster::have_witnesses_accepted(Replies replies) const {
 
 bool ReplayedCluster::have_required_nodes_answered(Replies replies) const {
   return count_replies(required_nodes_, replies) == required_nodes_.size();
+}
+
+std::vector<Voter> ReplayedCluster::list_silent_nodes(Replies replies) const {
+  std::vector<Voter> nodes;
+  for (const NodeIndex index : awaited_nodes_) {
+    if (index < replies.size() && !replies[index]) nodes.push_back(nodes_[index]);
+  }
+  return nodes;
 }
 
 bool ReplayedCluster::has_accepting_quorum(Replies replies) const {

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "coordinator/cluster/shared/cluster_file.h"
+#include "engine/control/cluster_layout.h"
 #include "transaction/failover/election.h"
 
 namespace mpp {
@@ -18,6 +19,7 @@ class ReplayedCluster {
   static std::optional<ReplayedCluster> read_state();
 
   [[nodiscard]] const std::vector<Voter>& get_nodes() const { return nodes_; }
+  [[nodiscard]] const std::vector<ClusterNode>& get_layout_nodes() const { return layout_nodes_; }
   [[nodiscard]] bool has_epoch(uint64_t epoch_id) const {
     return history_.epoch_ids.contains(epoch_id);
   }
@@ -34,6 +36,8 @@ class ReplayedCluster {
   [[nodiscard]] bool has_running_quorum(Replies replies, const ElectionRecord& record) const;
   // Returns whether the nodes have answered without which no election may start.
   [[nodiscard]] bool have_required_nodes_answered(Replies replies) const;
+  // Returns the nodes that may know a later commit, and have not answered.
+  [[nodiscard]] std::vector<Voter> list_silent_nodes(Replies replies) const;
   // Returns whether no commit can have been acknowledged that the standby lacks.
   [[nodiscard]] bool is_read_confirmed(Replies replies, const ElectionRecord& record) const;
 
@@ -42,6 +46,8 @@ class ReplayedCluster {
   [[nodiscard]] bool is_objection(Replies replies, NodeIndex node_index) const;
   [[nodiscard]] bool has_confirming_quorum(Replies replies, const auto& is_counted) const;
 
+  std::vector<ClusterNode> layout_nodes_;
+  // Those, and then the nodes that a later resize may have added.
   std::vector<Voter> nodes_;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets_;

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "coordinator/cluster/shared/logged_file.h"
+#include "coordinator/cluster/shared/optional_nodes.h"
 #include "coordinator/failover/replayed_cluster.h"
 #include "postgres/error_boundary.h"
 
@@ -12,12 +13,15 @@ extern "C" {
 
 namespace mpp {
 
-void StandbyFileCheck::run_tick() {
+void StandbyFileCheck::run_tick(bool is_disk_current) {
   constexpr int kCheckIntervalTickCount = 20;
-  if (remaining_tick_count_-- > 0) return;
+  const bool is_discard_due = is_disk_current && !has_discarded_nodes_ && !has_damage_;
+  if (remaining_tick_count_-- > 0 && !is_discard_due) return;
+  has_discarded_nodes_ = is_disk_current;
   const XLogRecPtr replay_position = GetXLogReplayRecPtr(nullptr);
   try {
-    ReplayedCluster::read_state();
+    const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+    if (cluster && is_disk_current) discard_required_nodes(cluster->get_layout_nodes());
     call_postgres(StartTransactionCommand);
     verify_snapshot_file();
     call_postgres(CommitTransactionCommand);

@@ -213,8 +213,14 @@ bool CoordinatorFailover::run_election(Candidate candidate,
   const ElectionResult result = count_all_votes(candidate, may_win_tie);
   const bool is_forced = observation.command == OperatorCommand::kForceAlone;
   has_lost_election_ = result == ElectionResult::kLost && !is_forced;
-  if (result == ElectionResult::kWon) state_.records.clear();
-  return result == ElectionResult::kWon || is_forced;
+  // The partner may have won these voters before their rollback, and committed with other nodes
+  // since this disk was confirmed. An unconfirmed disk is checked before it serves.
+  const bool has_won =
+      result == ElectionResult::kWon ||
+      (result == ElectionResult::kWonAfterRestarts &&
+       (!observation.is_disk_confirmed || environment_.poll_node_acceptance(candidate)));
+  if (has_won) state_.records.clear();
+  return has_won || is_forced;
 }
 
 void CoordinatorFailover::abandon_election() {

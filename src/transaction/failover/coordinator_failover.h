@@ -97,6 +97,9 @@ class CoordinatorFailoverEnvironment {
   // Requests the votes without blocking, and returns the replies so far, by voter.
   virtual std::vector<std::optional<VoteReply>> collect_votes(const ElectionRecord& record,
                                                               Candidate candidate) = 0;
+  // Asks the data nodes without blocking. Returns whether all have answered that the partner may
+  // have put into use, and none knows a commit that this server lacks.
+  virtual bool poll_node_acceptance(Candidate candidate) = 0;
   // For kAttaching. Returns whether all new commits wait for the standby, and the standby has
   // flushed all commits that did not.
   virtual bool has_standby_all_commits() = 0;

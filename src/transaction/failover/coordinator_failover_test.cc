@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <map>
@@ -23,14 +24,18 @@ constexpr CoordinatorFailoverDelays kDelays{.detachment_tick_count = 2, .promoti
 using NodeSet = std::bitset<kNodeCount>;
 
 struct DataNodes {
-  // Restarts the node. An old disk lacks all its votes.
+  // Restarts the node. An old disk lacks all its votes and commits.
   void restart_node(size_t index, bool has_old_disk) {
     ++incarnations[index];
-    if (has_old_disk) votes[index].clear();
+    if (!has_old_disk) return;
+    votes[index].clear();
+    committers[index].reset();
   }
 
   std::array<uint64_t, kNodeCount> incarnations{};
   std::array<std::map<uint64_t, Candidate>, kNodeCount> votes;
+  // The candidate whose commit each node knows.
+  std::array<std::optional<Candidate>, kNodeCount> committers;
   NodeSet voters = 0b00111;
   uint64_t next_id = 1;
 };
@@ -78,6 +83,12 @@ struct Server final : CoordinatorFailoverEnvironment {
   }
   uint64_t generate_election_id() override { return nodes.next_id++; }
   bool has_standby_all_commits() override { return confirmed_commit_count == commits.size(); }
+
+  bool poll_node_acceptance(Candidate candidate) override {
+    return reachable_nodes.all() && std::ranges::all_of(nodes.committers, [&](auto committer) {
+             return committer.value_or(candidate) == candidate;
+           });
+  }
 
   std::vector<std::optional<VoteReply>> collect_votes(const ElectionRecord& record,
                                                       Candidate candidate) override {
@@ -221,8 +232,23 @@ TEST_F(CoordinatorFailoverTest, SecondVoteOfANodeWithAnOldDiskDoesNotCount) {
   EXPECT_EQ(standby.state.role, kStandby);
 }
 
+TEST_F(CoordinatorFailoverTest, RestartedVotersElectAConfirmedDiskOnlyWithAllNodes) {
+  for (size_t index = 0; index < kNodeCount; ++index) nodes.restart_node(index, false);
+  standby.run_partitioned(0b01111);
+  EXPECT_EQ(standby.state.role, kStandby);
+  standby.run_partitioned(0b11111);
+  EXPECT_EQ(standby.state.role, kAlone);
+}
+
+TEST_F(CoordinatorFailoverTest, OneRestartedVoterDelaysNoElection) {
+  nodes.restart_node(0, false);
+  standby.run_partitioned(0b111);
+  EXPECT_EQ(standby.state.role, kAlone);
+}
+
 TEST_F(CoordinatorFailoverTest, RestartedVotersElectUnanimously) {
   for (size_t index = 0; index < kNodeCount; ++index) nodes.restart_node(index, false);
+  standby.is_disk_confirmed = false;
   standby.run_partitioned(0b111);
   EXPECT_EQ(standby.state.role, kAlone);
 }
@@ -341,6 +367,36 @@ TEST(CoordinatorFailoverSimulationTest, NeverLosesACommitOrElectsTwoCoordinators
     promotion_count += standby.state.role == kAlone ? 1 : 0;
   }
   EXPECT_GT(promotion_count, 100);
+}
+
+// The servers keep running, and do not reach each other. Every voter may lose its disk, but the
+// winner also commits with a node that is no voter and keeps its disk.
+TEST(CoordinatorFailoverSimulationTest, RolledBackVotersElectNoSecondServerAfterACommit) {
+  constexpr size_t kAddedNodeIndex = kNodeCount - 1;
+  int commit_count = 0;
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937 random(seed);
+    Cluster cluster;
+    std::optional<Candidate>& committer = cluster.nodes.committers[kAddedNodeIndex];
+    for (int step = 0; step < 200; ++step) {
+      if (random() % 4 == 0) {
+        const size_t index = random() % kNodeCount;
+        cluster.nodes.restart_node(index, index != kAddedNodeIndex);
+        continue;
+      }
+      const auto candidate = static_cast<Candidate>(random() % 2);
+      Server& server = candidate == Candidate::kStandby ? cluster.standby : cluster.coordinator;
+      server.reachable_nodes = random() | random();
+      // Each request of an election that has started again gets a new reply.
+      server.replies.clear();
+      server.run_tick(std::nullopt);
+      if (server.state.role != kAlone && server.state.role != kPromoting) continue;
+      ASSERT_EQ(committer.value_or(candidate), candidate) << "seed " << seed;
+      committer = candidate;
+    }
+    commit_count += committer ? 1 : 0;
+  }
+  EXPECT_GT(commit_count, 900);
 }
 
 }  // namespace

@@ -5,8 +5,10 @@
 namespace mpp {
 namespace {
 
-bool has_won(const ElectionRecord& record, std::span<const std::optional<VoteReply>> replies,
-             Candidate candidate, bool may_win_tie) {
+// Never returns kLost.
+ElectionResult count_own_votes(const ElectionRecord& record,
+                               std::span<const std::optional<VoteReply>> replies,
+                               Candidate candidate, bool may_win_tie) {
   size_t vote_count = 0;
   // The votes of the incarnations that `record` lists.
   size_t listed_vote_count = 0;
@@ -19,8 +21,10 @@ bool has_won(const ElectionRecord& record, std::span<const std::optional<VoteRep
     ++listed_vote_count;
     wins_tie |= index == 0 && may_win_tie;
   }
-  return has_election_quorum(listed_vote_count, record.voters.size(), wins_tie) ||
-         (vote_count > 0 && vote_count == record.voters.size());
+  if (has_election_quorum(listed_vote_count, record.voters.size(), wins_tie))
+    return ElectionResult::kWon;
+  return vote_count > 0 && vote_count == record.voters.size() ? ElectionResult::kWonAfterRestarts
+                                                              : ElectionResult::kUndecided;
 }
 
 }  // namespace
@@ -29,8 +33,10 @@ ElectionResult count_votes(const ElectionRecord& record,
                            std::span<const std::optional<VoteReply>> replies, Candidate candidate,
                            bool may_win_tie) {
   for (const Candidate winner : {Candidate::kCoordinator, Candidate::kStandby}) {
-    if (!has_won(record, replies, winner, may_win_tie || winner != candidate)) continue;
-    return winner == candidate ? ElectionResult::kWon : ElectionResult::kLost;
+    const ElectionResult result =
+        count_own_votes(record, replies, winner, may_win_tie || winner != candidate);
+    if (result != ElectionResult::kUndecided)
+      return winner == candidate ? result : ElectionResult::kLost;
   }
   return ElectionResult::kUndecided;
 }

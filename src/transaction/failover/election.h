@@ -69,7 +69,8 @@ struct DiskCheckReply {
 };
 
 // In ascending order, so that the minimum is the joint result of several elections.
-enum class ElectionResult : uint8_t { kLost, kUndecided, kWon };
+// kWonAfterRestarts depends on restarted voters, which may have lost votes for the other candidate.
+enum class ElectionResult : uint8_t { kLost, kUndecided, kWonAfterRestarts, kWon };
 
 // A candidate wins with a majority of the listed incarnations, in which the first voter breaks a
 // tie, or with the votes of all voters. A node that has restarted may have a disk from before its

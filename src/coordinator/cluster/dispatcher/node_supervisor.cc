@@ -64,6 +64,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history, bool
                                std::function<void()> wake_main_thread)
     : first_vote_number_(layout.first_vote_number),
       history_(std::move(history)),
+      initial_node_count_(layout.nodes.size()),
       optional_nodes_(list_optional_nodes(layout)),
       wake_main_thread_(std::move(wake_main_thread)),
       upgrade_objection_deadline_(std::chrono::steady_clock::now() + options.peer_timeout),
@@ -214,18 +215,16 @@ ActivationReplies NodeSupervisor::count_replies(const std::set<NodeIndex>& liste
 }
 
 // A node without replicas may have got some after this disk was copied. An optional one is awaited
-// only until it has proved unreachable, or if it has objected.
+// only until it has proved unreachable.
 std::set<NodeIndex> NodeSupervisor::list_awaited_nodes() const {
   std::set<NodeIndex> awaited_nodes = list_position_nodes();
   for (NodeIndex index = 0; index < get_node_count(); ++index) {
-    if (!optional_nodes_.contains(index) || nodes_[index].has_objected ||
+    if (!optional_nodes_.contains(index) ||
         get_node_status(index).get_state() == NodeState::kConnecting)
       awaited_nodes.insert(index);
   }
   if (added_node_check_) awaited_nodes.merge(added_node_check_->list_missing_nodes());
-  std::erase_if(awaited_nodes, [&](NodeIndex index) {
-    return nodes_[index].has_answered && !nodes_[index].has_objected;
-  });
+  std::erase_if(awaited_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
   return awaited_nodes;
 }
 
@@ -258,18 +257,11 @@ void NodeSupervisor::check_confirmation() {
     return;
   }
   set_awaited_nodes(awaited_nodes);
-  std::string reason = fmt::format(
+  const std::string reason = fmt::format(
       "{} {} data nodes, which could show that its disk is old; if they are lost, run \"mppctl "
       "start --force\" (missing: {})",
       kDiskCheckWaitPrefix, has_quorum ? "all" : "most",
       awaited_nodes.empty() ? "witnesses with their disks" : format_awaited_nodes());
-  for (const NodeIndex index : awaited_nodes) {
-    if (!nodes_[index].has_objected) continue;
-    reason = fmt::format(
-        "{} its current disk, because data node \"{}\" shows that this one is an old copy; if that "
-        "is intended, stop the node, and restart the coordinator",
-        kDiskCheckWaitPrefix, get_data_nodes()[index].name);
-  }
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (nodes_[index].deferred_activation)
       get_node_status(index).set_state(NodeState::kConnecting, reason);
@@ -300,9 +292,12 @@ void NodeSupervisor::release_connected_nodes() {
 }
 
 void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
-  // Another node may be left over from the cluster whose backup was restored here.
   const bool is_listed = list_position_nodes().contains(node_index);
-  if (is_listed && is_superseded(history_, state)) {
+  // Another node may be left over from the cluster whose backup was restored here. One that a
+  // resize is adding only fails that resize.
+  const bool may_object = is_listed || (state.epoch.cluster_id == history_.cluster_id &&
+                                        node_index < initial_node_count_);
+  if (may_object && is_superseded(history_, state)) {
     is_superseded_ = true;
     wake_main_thread_();
   }
@@ -317,8 +312,6 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
   node.has_accepted_disk |= !mismatch;
-  node.has_objected = mismatch && mismatch->is_coordinator_outdated &&
-                      (is_listed || state.epoch.cluster_id == history_.cluster_id);
   node.has_accepted_without_restart |= !mismatch && state.was_activated;
   node.has_answered |= !mismatch || mismatch->is_node_outdated;
   // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.
@@ -326,9 +319,10 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
       std::ranges::none_of(nodes_, &Node::has_accepted_disk)) {
     revoke_history_confirmation();
   }
-  if (node.has_objected && is_listed) {
-    reject_history(
-        fmt::format("{} (data node \"{}\")", mismatch->reason, get_data_nodes()[node_index].name));
+  if (may_object && mismatch && mismatch->is_coordinator_outdated) {
+    reject_history(fmt::format(
+        "{} (data node \"{}\"){}", mismatch->reason, get_data_nodes()[node_index].name,
+        is_listed ? "" : "; if that is intended, stop the node, and restart the coordinator"));
   }
   run_deferred_activations();
   if (get_history_state() == HistoryState::kOutdated) return release_connected_nodes();

@@ -76,9 +76,6 @@ class NodeSupervisor {
     bool has_accepted_disk = false;
     // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
     bool has_accepted_without_restart = false;
-    // Whether the node's last answer showed something that the coordinator's disk lacks, and the
-    // node is not left over from before a restore.
-    bool has_objected = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.
@@ -108,6 +105,7 @@ class NodeSupervisor {
 
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
+  const size_t initial_node_count_;
   const std::set<NodeIndex> optional_nodes_;
   const std::function<void()> wake_main_thread_;
   // The nodes that are up have answered by then.

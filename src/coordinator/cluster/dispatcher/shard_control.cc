@@ -7,6 +7,7 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/optional_nodes.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -241,7 +242,10 @@ bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
   // A commit that the previous nodes have acknowledged precedes this record.
   clear_previous_nodes();
   call_postgres([] { CommitTransactionCommand(); });
-  if (std::exchange(nodes_, layout.nodes) != layout.nodes) supervisor_.update_endpoints();
+  if (nodes_ != layout.nodes) {
+    discard_required_nodes(std::exchange(nodes_, layout.nodes));
+    supervisor_.update_endpoints();
+  }
   next_summary_time_ = {};
   return true;
 }
