@@ -204,9 +204,10 @@ class UpsertTarget {
       return true;
     }
     // Skipping a row that was updated since the lookup would leave later rows locked before it.
+    // At REPEATABLE READ, PostgreSQL raises 40001 when it reaches the newer version.
     const RowRequest request{.mode = lock_mode_,
                              .command_id = command_id_,
-                             .is_newest_version_requested = !IsolationUsesXactSnapshot(),
+                             .is_newest_version_requested = true,
                              .may_be_removed = true};
     lock_rows_in_order({relation_, request}, locators);
     RowCache& cache = get_row_cache(relation_);
