@@ -197,10 +197,11 @@ bool has_row_order(const PlanNode& node) {
 
 }  // namespace
 
-bool has_speculative_errors(const QueryPlan& plan, bool may_stop_early) {
+bool has_speculative_errors(const QueryPlan& plan, bool may_stop_early, bool may_discard_rows) {
   // Without an order, any row may be the first. Such a result streams instead of being held back.
-  const RowDemand rows =
+  RowDemand rows =
       may_stop_early && has_row_order(plan.root) ? RowDemand::kPrefix : RowDemand::kAll;
+  if (may_discard_rows) rows = RowDemand::kUnknown;
   return DemandAnalysis(plan, rows, plan.root.output_columns).is_speculative(plan.root) ||
          std::ranges::any_of(plan.shared_plans, [&](const SharedPlan& shared) {
            return DemandAnalysis(plan, RowDemand::kUnknown, {}).is_speculative(shared.root);

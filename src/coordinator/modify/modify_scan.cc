@@ -66,6 +66,12 @@ class ModifiedTable final : public RowDestination {
     return std::move(result.statistics);
   }
 
+  // PostgreSQL evaluates RETURNING and DO UPDATE only for the version that it has locked, which is
+  // another one for a deferred row.
+  [[nodiscard]] bool may_discard_rows() const override {
+    return input.returned_rows != nullptr || (input.layout.is_upsert && input.lock_mode);
+  }
+
   bool take_over_after_error() override {
     result.rollback_reason = "an error for a row that the statement may not need";
     return true;

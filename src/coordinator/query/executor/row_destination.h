@@ -20,6 +20,8 @@ class RowDestination {
   // whether the destination repeats the work with a PostgreSQL plan of its own. If not, the scan
   // returns the rows of its query to the session.
   virtual bool take_over_after_error() { return false; }
+  // Returns whether any row may be discarded, so that its values need not have been computed.
+  [[nodiscard]] virtual bool may_discard_rows() const { return false; }
   // Returns whether run_plan() may be called again, with a better plan, after it has failed.
   [[nodiscard]] virtual bool is_repeatable() const { return true; }
 };

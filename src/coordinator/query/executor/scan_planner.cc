@@ -122,9 +122,10 @@ void ScanPlanner::optimize_plan() {
   if (std::ranges::any_of(bound_.tables, &BoundTable::has_hidden_rows)) hidden_row_scope_.emplace();
   restart_risk_ = find_restart_risk(bound_.plan, bound_.derived_tables);
   // The filters of a plain table scan run in PostgreSQL's order.
-  is_speculative_ =
-      scan_.has_query() && (bound_.has_value_order || scan_.get_repetition_filters() != NIL ||
-                            has_speculative_errors(bound_.plan, may_stop_early()));
+  is_speculative_ = scan_.has_query() &&
+                    (bound_.has_value_order || scan_.get_repetition_filters() != NIL ||
+                     has_speculative_errors(bound_.plan, may_stop_early(),
+                                            destination_ && destination_->may_discard_rows()));
 }
 
 std::optional<Error> ScanPlanner::prepare_plan() {
