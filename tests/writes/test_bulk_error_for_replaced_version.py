@@ -1,7 +1,7 @@
 """A bulk modification raises no error for a version that a concurrent transaction replaces.
 
-PostgreSQL evaluates RETURNING, and the SET and WHERE clauses of an upsert, only for the version that
-it has locked. The controls have heap tables, or leave the statement to the coordinator.
+PostgreSQL evaluates RETURNING, and the SET and WHERE clauses of an upsert, only for the version
+that it has locked. The controls have heap tables, or leave the statement to the coordinator.
 """
 
 import pytest

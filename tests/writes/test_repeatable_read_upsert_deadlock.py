@@ -1,4 +1,4 @@
-"""An upsert at REPEATABLE READ keeps the lock order after a concurrent update of one of its rows."""
+"""An upsert at REPEATABLE READ keeps the lock order after a concurrent update of a row."""
 
 import pytest
 
