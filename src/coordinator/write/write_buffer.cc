@@ -220,6 +220,7 @@ WriteBuffer& WriteBuffers::get_buffer(Relation relation, CommandId command_id) {
   const auto found = buffers_.find(storage_id);
   const bool is_tracked = relation->trigdesc != nullptr || table->has_checked_index ||
                           commands_with_final_ctids_.contains(command_id) ||
+                          root_trigger_commands_.contains(command_id) ||
                           are_rows_tracked(command_id);
   if (found != buffers_.end() &&
       found->second->get_subtransaction_id() == GetCurrentSubTransactionId()) {

@@ -44,6 +44,9 @@ class WriteBuffers {
   [[nodiscard]] bool are_rows_tracked(CommandId command_id) const {
     return tracked_commands_.contains(command_id);
   }
+  // The foreign keys of a partitioned table fetch each row that the command moves, even from a
+  // partition that has just been detached and has no trigger. Has the same precondition.
+  void expect_root_triggers(CommandId command_id) { root_trigger_commands_.insert(command_id); }
   void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved);
 
   // Inserts the row at once and sets the slot's ctid, unless it returns a conflict.
@@ -97,6 +100,7 @@ class WriteBuffers {
   ProvisionalLocators provisional_locators_;
   std::set<CommandId> commands_with_final_ctids_;
   std::set<CommandId> tracked_commands_;
+  std::set<CommandId> root_trigger_commands_;
 };
 
 }  // namespace mpp

@@ -14,6 +14,7 @@
 #include "coordinator/access/prefetch/scan_order.h"
 #include "coordinator/access/prefetch/upsert_prefetch.h"
 #include "coordinator/catalog/uncommitted_rewrites.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/lock_order.h"
@@ -531,13 +532,30 @@ bool has_separate_targets(ModifyTableState* node) {
   return find_source_effect(source) == Effect::kNone;
 }
 
+// PostgreSQL cannot map the assigned columns to a detaching partition that has other columns than
+// its parent, and tries to only for a row that stays in that partition.
+bool has_diverged_partition(const ModifyTableState& node) {
+  Relation root = node.rootResultRelInfo->ri_RelationDesc;
+  return std::ranges::any_of(std::span(node.resultRelInfo, node.mt_nrels), [&](const auto& table) {
+    return table.ri_RelationDesc != root && table.ri_RelationDesc->rd_rel->relispartition &&
+           !has_same_columns(root, table.ri_RelationDesc->rd_id);
+  });
+}
+
 // Returns whether `node` locks rows of distributed tables in the order of its unchanged source.
 bool prepare_modification(ModifyTableState* node, PlanState* root, bool is_run_to_completion) {
   if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->ps.plan)->returningLists),
                      nullptr)) {
     get_write_buffers().require_final_ctids(node->ps.state->es_output_cid);
   }
-  if (has_read_ahead(outerPlanState(node)) || !locks_distributed_rows(node)) return false;
+  const TriggerDesc* root_triggers = node->rootResultRelInfo->ri_TrigDesc;
+  if (castNode(ModifyTable, node->ps.plan)->partColsUpdated && root_triggers != nullptr &&
+      root_triggers->trig_update_after_row) {
+    get_write_buffers().expect_root_triggers(node->ps.state->es_output_cid);
+  }
+  if (has_read_ahead(outerPlanState(node)) || !locks_distributed_rows(node) ||
+      (node->operation != CMD_DELETE && has_diverged_partition(*node)))
+    return false;
   if (!can_read_ahead(&node->ps, root)) {
     if (!has_separate_targets(node)) return true;
     prefetch_for_modification(node, outerPlanState(outerPlanState(node)));
