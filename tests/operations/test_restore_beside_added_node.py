@@ -45,23 +45,46 @@ def restore_backup_from_before_growth(hosts, backup_directory, is_added_node_run
     return nodes
 
 
-@pytest.mark.parametrize("is_added_node_running", [False, True])
-def test_restored_cluster_serves_after_a_restart(tmp_path, is_added_node_running):
+def restart_hosts(hosts, nodes):
+    for node in nodes:
+        hosts.run("stop", node)
+    return run_on_hosts(hosts, "start", nodes)
+
+
+def check_service(hosts, results):
+    assert not any("old copy" in result.stderr for result in results)
+    assert hosts.fetch_balance() == 7
+
+
+def test_restored_cluster_serves_after_a_restart(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
-        nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", is_added_node_running)
+        nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", True)
+        check_service(hosts, restart_hosts(hosts, nodes))
+
+
+@pytest.mark.parametrize("remedy", ["start the node", "correct the file", "omit the file"])
+def test_restored_cluster_serves_beside_a_stopped_node(tmp_path, remedy):
+    with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
+        nodes = restore_backup_from_before_growth(hosts, tmp_path / "backup", False)
         for node in nodes:
             hosts.run("stop", node)
-        if not is_added_node_running:
-            # The file has that node in use, as it would after a growth that these disks lack.
-            start_nodes(hosts, nodes)
-            query = "SELECT 1 FROM mpp.nodes WHERE last_error LIKE '%(missing: data1)'"
-            wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.Error,))
-            for node in nodes:
-                node.kill()
+        if remedy == "omit the file":
+            # The stored configuration lists the node too, but may be outdated.
+            return check_service(hosts, start_nodes(hosts, nodes, has_config_file=False))
+        # The file has that node in use, as it would after a growth that these disks lack.
+        results = start_nodes(hosts, nodes)
+        query = "SELECT 1 FROM mpp.nodes WHERE last_error LIKE '%(missing: data1)'"
+        wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.Error,))
+        with pytest.raises(psycopg.OperationalError, match=r"\(missing: data1\)"):
+            hosts.execute("TABLE accounts")
+        if remedy == "start the node":
+            start_nodes(hosts, [hosts.data_nodes[1]])
+        else:
             hosts.set_data_nodes(1)
-        results = run_on_hosts(hosts, "start", nodes)
-        assert "old copy" not in results[0].stderr
-        assert hosts.fetch_balance() == 7
+            restart_results = restart_hosts(hosts, nodes)
+            assert [result.returncode for result in restart_results] == [0] * len(nodes)
+            results += restart_results
+        check_service(hosts, results)
 
 
 def test_restarted_standby_of_the_restored_cluster_reads_and_is_elected(tmp_path):
