@@ -143,6 +143,7 @@ void FailureDetector::set_reason(Node& node, AvoidanceReason reason, double now)
         node.reason != AvoidanceReason::kNone || now >= *node.partition_time + confirmation_time;
     if (!node.has_overdue_link || !is_confirmed) reason = AvoidanceReason::kNone;
   }
+  node.is_cut_off |= reason == AvoidanceReason::kPartitioned;
   const bool was_avoided = std::exchange(node.reason, reason) != AvoidanceReason::kNone;
   if (reason != AvoidanceReason::kNone) return;
   if (was_avoided && now < node.use_time + kMaxRetractionAge) node.retraction_time = now;
@@ -187,6 +188,8 @@ void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reas
       broken_links[peer].push_back(index);
     }
   }
+  for (size_t index = 0; index < nodes_.size(); ++index)
+    nodes_[index].is_cut_off &= covered_link_counts[index] > 0;
   const auto get_priority = [&](const std::vector<size_t>& links) {
     const size_t index = &links - broken_links.data();
     const Node& node = nodes_[index];

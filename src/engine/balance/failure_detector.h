@@ -39,6 +39,11 @@ class FailureDetector {
   [[nodiscard]] bool is_partition_suspected(NodeIndex node_index) const {
     return nodes_[node_index].partition_time.has_value();
   }
+  // Returns whether the node is avoided for a partition, or was so until either end of its broken
+  // link became avoided for another reason.
+  [[nodiscard]] bool is_cut_off(NodeIndex node_index) const {
+    return nodes_[node_index].is_cut_off;
+  }
   [[nodiscard]] double get_round_trip_time(NodeIndex node_index) const {
     return nodes_[node_index].round_trip_time;
   }
@@ -72,6 +77,7 @@ class FailureDetector {
     std::optional<double> partition_time;
     // It has a broken link whose ends have both had the time to connect.
     bool has_overdue_link = false;
+    bool is_cut_off = false;
 
     // A slow node looks healthy once it has no work, so it stays avoided until `quarantine_end`.
     AvoidanceReason quarantine_reason = AvoidanceReason::kNone;

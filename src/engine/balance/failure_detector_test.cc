@@ -50,6 +50,14 @@ class FailureDetectorTest : public testing::Test {
     return reasons;
   }
 
+  [[nodiscard]] std::vector<NodeIndex> list_cut_off_nodes() const {
+    std::vector<NodeIndex> node_indexes;
+    for (NodeIndex index = 0; index < kNodeCount; ++index) {
+      if (detector_.is_cut_off(index)) node_indexes.push_back(index);
+    }
+    return node_indexes;
+  }
+
   std::vector<SimulatedNode> nodes_{kNodeCount};
   std::vector<FailureDetector::NodeInput> inputs_{kNodeCount, {.is_up = true}};
 
@@ -150,6 +158,28 @@ TEST_F(FailureDetectorTest, OneEndOfEachBrokenLinkIsAvoided) {
   EXPECT_EQ(advance_time(1), Reasons({{1, kPartitioned}}));
   inputs_[5].is_up = false;
   EXPECT_EQ(advance_time(1), Reasons());
+}
+
+TEST_F(FailureDetectorTest, NodeStaysCutOffWhileAnEndOfItsLinkIsSilent) {
+  advance_time(5);
+  nodes_[1].reply.unreachable_peers = {0};
+  ASSERT_EQ(advance_time(1), Reasons({{0, kPartitioned}}));
+  for (NodeIndex index = 0; index < 2; ++index) {
+    nodes_[index].latency = 100;
+    EXPECT_EQ(advance_time(1), Reasons({{index, kSilent}}));
+    EXPECT_EQ(list_cut_off_nodes(), std::vector<NodeIndex>{0});
+    nodes_[index].latency = 0;
+    EXPECT_EQ(advance_time(1), Reasons({{0, kPartitioned}}));
+  }
+  nodes_[1].reply.unreachable_peers.clear();
+  advance_time(1);
+  EXPECT_TRUE(list_cut_off_nodes().empty());
+  // The peers of a paused node report it too.
+  nodes_[0].latency = 100;
+  advance_time(1);
+  nodes_[1].reply.unreachable_peers = {0};
+  advance_time(1);
+  EXPECT_TRUE(list_cut_off_nodes().empty());
 }
 
 TEST_F(FailureDetectorTest, SilentNodeDoesNotChangeTheAvoidedSideOfAPartition) {

@@ -19,6 +19,8 @@ struct ReadRouting {
     std::atomic<std::chrono::steady_clock::time_point> avoided_since;
     // See FailureDetector::is_partition_suspected().
     std::atomic<bool> is_partition_suspected = false;
+    // See FailureDetector::is_cut_off().
+    std::atomic<bool> is_cut_off = false;
     // When a read last failed on a damaged file of the node. Written by the sessions.
     std::atomic<std::chrono::steady_clock::time_point> damage_time;
     // The time that the node needs for a read, relative to the median node.
