@@ -1,14 +1,19 @@
-# Statements fail while no connected nodes have every shard (open)
+# Statements failed while no connected nodes had every shard
 
 - **Found by:** The independent test of the core.
 - **Symptom:** With two cut links, or one without mirrors, every statement that routes rows between data nodes failed with 08006 until the repair.
-- **Cause:** No server forwards rows, although the coordinator reaches all nodes.
-- **Fix:** While all running replicas of some shard are on nodes that reads avoid for a partition, a query whose plan has an exchange between data nodes
-  runs in PostgreSQL's executor, as after a refusal of the binder. Its table scans and writes need only the coordinator's links. With all
-  links cut, `INSERT ... SELECT`, `UPDATE`, `DELETE`, `MERGE`, `CREATE TABLE AS` and joins then succeeded.
-- **Still open:** A parallel `COPY FROM`, the validation of a key and the maintenance of views and copies start their plans themselves. No fix was tried
-  for those. An export with `ON_NODES` needs its rows on the nodes, and keeps its 08006; the first version of the fix gave it 0A000.
-  A statement that starts before the cut is noticed fails, as it does with one cut link.
-- **Tests:** `test_write_without_connected_nodes_that_have_every_shard` in `tests/history/test_machine_history.py`.
-  `test_load_without_connected_nodes_that_have_every_shard` is an expected failure.
-- **Cost:** Such a statement reads its tables through the coordinator, and does not return to the data nodes when the link is repaired.
+- **Cause:** No server forwarded rows, although the coordinator reaches all nodes.
+- **Fix:** While all running replicas of some shard are on nodes that are cut off, no plan exchanges rows between data nodes:
+  - A query or write with such an exchange runs in PostgreSQL's executor, as after a refusal of the binder.
+  - `COPY FROM` leaves its lines to PostgreSQL, as for a table with triggers. With `ON_NODES`, the nodes send their lines.
+  - A rewrite, which is also the validation of a key, the maintenance of views and copies, and an export with `ON_NODES` have no form for that executor.
+    `planner/exchange_forwarding` puts a gather below each of their exchanges, and the session sends the rows on. It first removes what depends on a row's sender:
+    consolidations, cached broadcasts, and the spreading of frequent keys.
+- **A second cause:** The state was read from a node's avoidance reason, which has one value. When either end of the link was briefly silent or slow, the reason
+  changed, and statements used the link again. The failure detector now keeps the node cut off meanwhile. A node that is only silent does not count, because
+  each pause of a node would otherwise move queries to the coordinator.
+- **Limits:** A statement that starts before the cut is noticed fails, as it does with one cut link. So does a write of a replicated table whose leader changes (40001).
+- **Tests:** `tests/load/test_cut_links.py`; `test_write_without_connected_nodes_that_have_every_shard` and
+  `test_load_without_connected_nodes_that_have_every_shard` in `tests/history/test_machine_history.py`; `NodeStaysCutOffWhileAnEndOfItsLinkIsSilent` in `failure_detector_test.cc`.
+- **Cost:** Such a statement moves its rows through the coordinator, and does not return to the data nodes when the link is repaired. An export whose rows are not
+  on its files' nodes writes them all to one file while any node is cut off.

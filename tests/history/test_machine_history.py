@@ -184,12 +184,15 @@ def test_write_without_connected_nodes_that_have_every_shard(machines):
         assert machines.execute(query) == [(expected_count,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.OperationalError, reason="no server forwards rows between nodes"
-)
 @pytest.mark.parametrize("mirror_count", [1])
 def test_load_without_connected_nodes_that_have_every_shard(machines):
     machines.execute("CREATE TABLE parcels (id int) WITH (mpp.distributed_by = 'id')")
     links = itertools.permutations(map(get_host, machines.data_nodes), 2)
     with machines.network.drop_packets(list(links)):
-        machines.execute("SET statement_timeout = '20s'; COPY parcels FROM PROGRAM 'seq 900000'")
+        load = "COPY parcels FROM PROGRAM 'seq 900000'"
+        wait_until(lambda: machines.execute(load) == [], ignored_errors=(psycopg.OperationalError,))
+        machines.execute("ALTER TABLE parcels ADD PRIMARY KEY (id)")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            machines.execute(load)
+        totals = machines.execute("SELECT count(*), sum(id) FROM parcels")
+        assert totals == [(900000, sum(range(900001)))]

@@ -1,5 +1,6 @@
 """Links that silently stop delivering in one direction or both."""
 
+import re
 import time
 
 import psycopg
@@ -16,7 +17,10 @@ DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 # The optimizer would join a small table on the coordinator.
 LINK_COUNT = 200_000
 REPARTITIONING_QUERY = "SELECT count(*) FROM links a JOIN links b ON a.id = b.next_id"
-ROUTING_LOAD = "COPY loads FROM PROGRAM 'seq 900000'"
+LOAD_ROW_COUNT = 900_000
+ROUTING_LOAD = f"COPY loads FROM PROGRAM 'seq {LOAD_ROW_COUNT}'"
+LOAD_LINES = "".join(f"{number}\n" for number in range(LOAD_ROW_COUNT))
+LOAD_TOTALS = "SELECT count(*), sum(id) FROM loads"
 PEER_TIMEOUT = 2
 DIRECTIONS = ["inbound", "outbound", "both"]
 # The addresses at which the coordinator and data1 reach data0.
@@ -63,6 +67,15 @@ def wait_for_result(cluster, query):
     return wait_until(lambda: cluster.execute(query), ignored_errors=(psycopg.OperationalError,))
 
 
+def is_load_parallel(cluster):
+    """Returns whether the data nodes parse and route the rows of a load, which is rolled back."""
+    notices = []
+    with cluster.connect() as connection, connection.transaction(force_rollback=True):
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute(f"SET client_min_messages = debug1; {ROUTING_LOAD}")
+    return any(re.match("COPY loaded [1-9]", notice) for notice in notices)
+
+
 @pytest.mark.parametrize("direction", DIRECTIONS)
 def test_node_that_is_cut_off_from_the_coordinator(cluster, relays, direction):
     cut_link(relays["coordinator"], direction)
@@ -86,24 +99,41 @@ def test_node_that_is_cut_off_from_the_coordinator(cluster, relays, direction):
 def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
     assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
     assert find_nodes(explain(cluster.connect(), REPARTITIONING_QUERY), "Repartition")
-    cut_link(relays["data1"], direction)
-    # A load always needs the link. The first loses its connection, and the second finds none.
-    for _ in range(2):
-        with pytest.raises(psycopg.OperationalError, match="data[01]"):
-            cluster.execute(ROUTING_LOAD)
-    # The query runs on the coordinator once that has noticed the cut.
+    wait_until(lambda: is_load_parallel(cluster), ignored_errors=(psycopg.OperationalError,))
+    cluster.execute("TRUNCATE loads")
+    # This load has its plan before the cut, however soon the coordinator notices that.
+    with (
+        pytest.raises(psycopg.OperationalError, match="data[01]"),
+        cluster.connect().cursor().copy("COPY loads FROM STDIN") as copy,
+    ):
+
+        def has_routed_rows():
+            copy.write(LOAD_LINES)
+            return cluster.fetch_value("SELECT sum(tuples_processed) FROM pg_stat_progress_copy")
+
+        wait_until(has_routed_rows)
+        cut_link(relays["data1"], direction)
+        copy.write(LOAD_LINES)
+
+    # Later ones find no connection, until the coordinator has noticed the cut and loads the rows.
+    def try_load():
+        try:
+            return cluster.execute(ROUTING_LOAD) == []
+        except psycopg.OperationalError as error:
+            assert re.search("data[01]", str(error))
+            assert cluster.execute(LOAD_TOTALS) == [(0, None)]
+            return False
+
+    assert cluster.execute(LOAD_TOTALS) == [(0, None)]
+    wait_until(try_load)
+    expected_totals = [(LOAD_ROW_COUNT, sum(range(LOAD_ROW_COUNT + 1)))]
+    assert cluster.execute(LOAD_TOTALS) == expected_totals
     assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
-    # The coordinator cannot write the files of the nodes, so this error is a temporary one too.
-    program = "cat > /dev/null # {export_id} {node_index}"
-    rows = "SELECT a.id FROM links a JOIN links b ON a.id = b.next_id"
-    with pytest.raises(psycopg.OperationalError, match="data[01]"):
-        cluster.execute(f"COPY ({rows}) TO PROGRAM '{program}' (ON_NODES)")
     cluster.execute(DEPOSIT)
     assert cluster.fetch_value(BALANCE) == 1
     relays["data1"].heal_partition()
-    wait_until(
-        lambda: cluster.execute(ROUTING_LOAD) == [], ignored_errors=(psycopg.OperationalError,)
-    )
+    wait_until(lambda: is_load_parallel(cluster), ignored_errors=(psycopg.OperationalError,))
+    assert cluster.execute(LOAD_TOTALS) == expected_totals
     assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
 
 

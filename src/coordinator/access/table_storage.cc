@@ -24,6 +24,7 @@
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/query/node_assignment.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
@@ -137,6 +138,7 @@ double copy_rows(const TableDescriptor& source, double estimated_row_count, Rela
   set_write_root(plan, {std::move(scan), {}, columns, 0, std::max(estimated_row_count, 1.0)},
                  {source.placement == Placement::kReplicated ? kAnyNode : kShardNodes}, target,
                  {columns.begin(), columns.end()}, /*is_rewrite=*/true);
+  avoid_cut_links(plan);
   const LatestSnapshot snapshot;
   DistributedLoad load(std::move(plan), call_postgres([] { return GetCurrentCommandId(true); }),
                        snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);

@@ -10,6 +10,7 @@
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/node_assignment.h"
 #include "execution/pipeline/columns.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
@@ -276,7 +277,8 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format
   }
   std::optional<std::vector<ColumnSource>> columns;
   if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
-      state->opts.default_print == nullptr && !state->opts.convert_selectively) {
+      state->opts.default_print == nullptr && !state->opts.convert_selectively &&
+      !are_shards_disconnected()) {
     columns = describe_copy_columns(state, plan, scan);
   }
   if (!columns) {

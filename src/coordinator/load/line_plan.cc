@@ -160,6 +160,7 @@ bool add_part_encoding(QueryPlan& plan, const CopyToStateData& state,
 void add_line_export(QueryPlan& plan, const CopyToStateData& state,
                      const std::optional<OutputColumns>& columns, ExportOperator operation) {
   std::vector<Expression> values = make_output_values(plan, state, columns);
+  avoid_cut_links(plan);
   assign_plan_to_leaders(plan);
   std::optional<std::vector<NodeIndex>> senders;
   if (!has_coordinator_value(values)) senders = remove_gather(plan.root);
@@ -171,8 +172,13 @@ void add_line_export(QueryPlan& plan, const CopyToStateData& state,
           : std::vector{add_line_column(plan, stack, std::move(values[0]))};
   // A node without rows must replace its file too, which may be from an earlier export.
   if (const std::vector<NodeIndex> nodes = list_source_nodes(operation.targets);
-      stack.get_nodes() != nodes)
+      stack.get_nodes() != nodes) {
+    // An export cannot avoid a node that is cut off from others.
+    if (stack.get_nodes().front() != kCoordinatorIndex &&
+        std::ranges::any_of(nodes, is_node_cut_off))
+      stack.add_exchange({.receivers = {kCoordinatorIndex}}, output_columns);
     stack.add_exchange({.kind = ExchangeKind::kConsolidate, .receivers = nodes}, output_columns);
+  }
   stack.add_operator(std::move(operation), {});
   stack.add_exchange({.receivers = {kCoordinatorIndex}}, {});
   plan.root = std::move(stack.get_top());

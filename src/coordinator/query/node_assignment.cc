@@ -13,6 +13,7 @@
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/write/shard_routing.h"
+#include "planner/exchange_forwarding.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
 
@@ -121,30 +122,28 @@ void assign_plan_to_replicas(QueryPlan& plan) {
   assign_nodes(plan, map, [&] { return chooser.choose_replica(map.replicated_shard).node_index; });
 }
 
-bool needs_cut_link(const QueryPlan& plan) {
-  const ReadRouting& routing = get_read_routing();
-  if (routing.avoidance_count == 0) return false;
-  const auto is_partitioned = [&](ReplicaLocation replica) {
-    return routing.nodes[replica.node_index].avoidance_reason == AvoidanceReason::kPartitioned;
-  };
-  const auto is_connected = [&](ReplicaLocation replica) {
-    return is_node_up(replica.node_index) && !is_partitioned(replica);
+bool is_node_cut_off(NodeIndex node_index) {
+  return get_read_routing().nodes[node_index].is_cut_off;
+}
+
+bool are_shards_disconnected() {
+  if (get_read_routing().avoidance_count == 0) return false;
+  const auto is_connected = [](NodeIndex node_index) {
+    return is_node_up(node_index) && !is_node_cut_off(node_index);
   };
   const std::shared_ptr<const ShardMap> map = get_shard_map();
-  if (std::ranges::none_of(map->shards, [&](const Shard& shard) {
-        return std::ranges::any_of(shard.replicas, is_partitioned) &&
-               std::ranges::none_of(shard.replicas, is_connected);
-      }))
-    return false;
-  bool has_node_exchange = false;
-  visit_roots(plan, [&](const PlanNode& root) {
-    visit_plan(root, [&](const PlanNode& node) {
-      const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
-      has_node_exchange |= exchange != nullptr && exchange->senders.front() != kCoordinatorIndex &&
-                           exchange->receivers.front() != kCoordinatorIndex;
-    });
+  return std::ranges::any_of(map->shards, [&](const Shard& shard) {
+    return std::ranges::any_of(shard.replicas, is_node_cut_off, &ReplicaLocation::node_index) &&
+           std::ranges::none_of(shard.replicas, is_connected, &ReplicaLocation::node_index);
   });
-  return has_node_exchange;
+}
+
+bool needs_cut_link(const QueryPlan& plan) {
+  return are_shards_disconnected() && has_node_exchange(plan);
+}
+
+void avoid_cut_links(QueryPlan& plan) {
+  if (needs_cut_link(plan)) forward_exchanges_through_session(plan);
 }
 
 void assign_plan_to_leaders(QueryPlan& plan) {

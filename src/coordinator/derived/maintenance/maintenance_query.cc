@@ -7,6 +7,7 @@
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/query/binder/plan_builder.h"
+#include "coordinator/query/node_assignment.h"
 #include "coordinator/query/optimization/query_optimization.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
@@ -55,6 +56,7 @@ QueryPlan optimize_query(BoundQuery query, bool is_result_stored) {
 }
 
 uint64_t run_write_plan(QueryPlan plan, RowAction action) {
+  avoid_cut_links(plan);
   WriteExecution execution(std::move(plan), call_postgres([] { return GetCurrentCommandId(true); }),
                            GetActiveSnapshot(), {}, false, DuplicateKeyAction::kReportViolation);
   // A storage table has no constraint and no concurrent writer.
@@ -98,9 +100,10 @@ PlanNode make_storage_scan(BoundQuery& query, Oid storage_oid) {
 }
 
 std::vector<std::vector<Value>> fetch_query_rows(BoundQuery query) {
+  QueryPlan plan = optimize_query(std::move(query), false);
+  avoid_cut_links(plan);
   const std::unique_ptr<DistributedQuery> execution = DistributedQuery::start(
-      std::make_shared<const QueryPlan>(optimize_query(std::move(query), false)),
-      GetActiveSnapshot());
+      std::make_shared<const QueryPlan>(std::move(plan)), GetActiveSnapshot());
   std::vector<std::vector<Value>> rows;
   for (Batch batch; execution->fetch_batch(batch);) {
     for (uint32_t row_index = 0; row_index < batch.row_count; ++row_index) {

@@ -117,7 +117,7 @@ void RetryingSource::start_attempt() {
   if (!planner_.get_plan()) {
     if (const std::optional<Error> error = planner_.prepare_plan()) return repeat_query(*error);
   }
-  // An export on the nodes would refuse the rows of PostgreSQL's executor.
+  // An export on the nodes would refuse the rows of PostgreSQL's executor, and forwards its own.
   const RowDestination* destination = planner_.get_destination();
   if (scan_.has_query() && (destination == nullptr || destination->is_repeatable()) &&
       needs_cut_link(*planner_.get_plan())) {
