@@ -57,6 +57,8 @@ class NodeAttempt {
         wait_for_messages();
       }
     }
+    // The plan may have removed the versions that were locked before it.
+    get_transaction_writes().row_caches.clear();
     // Polling for as long as the plan has run costs no more than running it again.
     const auto timeout = std::chrono::steady_clock::now() - start_time;
     if (is_analyzed) result_.statistics = execution.collect_statistics();
