@@ -125,16 +125,18 @@ int count_enforced_constraints(Relation relation) {
   return count;
 }
 
-// Throws Error or PostgresError.
-void add_key_columns(Relation member, ChangeTarget& target) {
+// Returns the attribute numbers that it adds to the target's. Throws Error or PostgresError.
+Bitmapset* add_key_columns(Relation member, ChangeTarget& target) {
+  Bitmapset* numbers = nullptr;
   const std::shared_ptr<const TableDescriptor> table = describe_table(member);
   for (const UniqueKey& key : table->schema.unique_keys) {
     for (const ColumnNumber column : key.columns) {
       const ColumnNumber number = map_column(member->rd_id, column, target.relation->rd_id);
-      target.key_columns =
-          call_postgres([&] { return bms_add_member(target.key_columns, number); });
+      numbers = call_postgres([&] { return bms_add_member(numbers, number); });
     }
   }
+  target.key_columns = call_postgres([&] { return bms_add_members(target.key_columns, numbers); });
+  return numbers;
 }
 
 // Inspects the partitions that can hold old versions, and throws Error or PostgresError. This
@@ -154,6 +156,7 @@ const char* inspect_partitions(const Query& statement, const PlannedStmt& planne
     leaf_oids.push_back(rt_fetch(index, planned.rtable)->relid);
   }
   const std::shared_ptr<const TableDescriptor> table = describe_written_table(target.relation);
+  std::optional<Bitmapset*> assigned_key_columns;
   for (const Oid leaf_oid : leaf_oids) {
     const OpenRelation leaf(leaf_oid);
     if (leaf.get() == target.relation) return "no partition";
@@ -170,7 +173,11 @@ const char* inspect_partitions(const Query& statement, const PlannedStmt& planne
         !has_same_generated_columns(target.relation, leaf.get())) {
       return "a partition with its own constraint or generation expression";
     }
-    add_key_columns(leaf.get(), target);
+    // The nodes choose the mode of a row's lock by the same columns in all partitions.
+    Bitmapset* columns = add_key_columns(leaf.get(), target);
+    columns = call_postgres([&] { return bms_int_members(columns, events.updated_columns); });
+    if (!bms_equal(std::exchange(assigned_key_columns, columns).value_or(columns), columns))
+      return "a change of a unique key that only some partitions have";
   }
   return events.has_insert && !can_route_on_nodes(target.relation)
              ? "new rows that only the coordinator can route to partitions"
