@@ -15,5 +15,5 @@
   `SECURITY DEFINER` function counts, unless only code that cannot be followed calls it.
 - **Test:** `tests/clients/test_index_check_shadowing.py`, and `test_overload_of_a_third_role_admits_no_duplicate` in `test_index_check_owner.py`. The tests of the worker's isolation
   now create the shadowing object after the transaction's check, which would otherwise refuse before a worker starts.
-- **Cost:** A function without a path is refused even if the overload cannot take its arguments, as for `=` on `text` with `citext` in the path. Each transaction of such a writer scans up to
-  six catalogs, and four more if a schema precedes `pg_catalog`.
+- **Cost:** A function without a path is refused even if the overload cannot take its arguments, as for `=` on `text` with `citext` in the path. Each transaction of such a writer scans
+  several catalogs. One row into 100, as medians of three runs at a load average of 100: 19.1 to 21.6 ms without a path, and 18.0 to 19.4 ms with one, which spares most of those scans.
