@@ -129,6 +129,9 @@ STATEMENTS = [
     "SELECT t.*, s.amount FROM t LEFT JOIN {s} USING (id) WHERE {c} FOR UPDATE OF t",
     "SELECT n, (SELECT {a} + n FROM t WHERE id = n AND {c} LIMIT 1 FOR UPDATE)"
     " FROM generate_series(1, 12) n",
+    "SELECT n, (WITH own AS MATERIALIZED (SELECT id FROM entries WHERE id >= n)"
+    " SELECT {a} + (SELECT sum(id) FROM own WHERE id > t.k) FROM t WHERE id = n AND {c}"
+    " LIMIT 1 FOR UPDATE) FROM generate_series(1, 12) n",
 ]
 SETTINGS = [
     "mpp.bulk_modification_rows = 0",

@@ -76,7 +76,12 @@ void restart_recheck(CustomScanState* node) {
     if (!bms_is_member(id, child->plan->extParam)) parameters[id] = root.saved_parameters[id];
   }
   child->chgParam = bms_add_members(child->chgParam, node->ss.ps.chgParam);
-  if (root.is_rescanned) child->chgParam = bms_add_members(child->chgParam, child->plan->extParam);
+  if (!root.is_rescanned) return;
+  child->chgParam = bms_add_members(child->chgParam, child->plan->extParam);
+  // The rescan of `child` does not reach a CTE that belongs to a node above it.
+  foreach_ptr(PlanState, subplan, child->state->es_subplanstates) {
+    if (subplan != nullptr) UpdateChangedParamSet(subplan, child->plan->extParam);
+  }
 }
 
 constexpr CustomExecMethods kExecutorMethods{
