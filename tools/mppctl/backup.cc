@@ -471,7 +471,9 @@ class Backup {
 
 void back_up_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = update_node_list(read_stored_config(options), options);
+  const ClusterConfig stored = read_stored_config(options);
+  ClusterConfig config = update_node_list(stored, options);
+  append_removed_nodes(stored, config);
   const std::optional<Server> coordinator = find_local_coordinator(config, directory);
   if (!coordinator) {
     throw_error("a backup runs beside the coordinator, but none is running on host \"{}\"",

@@ -61,6 +61,13 @@ ClusterConfig update_node_list(ClusterConfig stored, const Options& options) {
   return stored;
 }
 
+void append_removed_nodes(const ClusterConfig& stored, ClusterConfig& config) {
+  const size_t node_count = config.get_data_node_count();
+  if (stored.get_data_node_count() <= node_count) return;
+  const std::span<const NodeConfig> nodes = stored.get_data_nodes().subspan(node_count);
+  config.nodes.insert(config.nodes.begin() + 1 + node_count, nodes.begin(), nodes.end());
+}
+
 fs::path get_cluster_directory(const Options& options) {
   fs::path directory = options.directory;
   if (directory.empty() && !options.config_path.empty()) {

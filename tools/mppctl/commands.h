@@ -64,6 +64,8 @@ bool has_other_password(const ClusterConfig& config, const fs::path& directory);
 // Replaces the nodes by those of --config, if it is given. A machine's stored description lacks the
 // nodes that were added, and a standby that was moved, since its servers started.
 ClusterConfig update_node_list(ClusterConfig stored, const Options& options);
+// Adds the last data nodes of `stored` that `config` lacks. A shrink uses them until its end.
+void append_removed_nodes(const ClusterConfig& stored, ClusterConfig& config);
 // Throws unless the servers that both descriptions have agree in name and order.
 void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config);
 // Combines the options with the description of the existing cluster, if there is one.
