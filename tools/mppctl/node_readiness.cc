@@ -33,10 +33,10 @@ constexpr char kCatchUpQuery[] = R"(
 
 class NodeWait {
  public:
-  NodeWait(const ClusterConfig& config, const fs::path& directory, const Options& options,
-           Clock::time_point deadline)
+  NodeWait(const ClusterConfig& config, const fs::path& directory,
+           const std::optional<Server>& server, const Options& options, Clock::time_point deadline)
       : config_(config), directory_(directory), options_(options), deadline_(deadline) {
-    if (const std::optional<Server> server = find_local_coordinator(config, directory)) {
+    if (server) {
       is_coordinator_selected_ = is_selected(server->get_node().name);
       local_coordinator_.emplace(server->get_node(), config.password, "postgres",
                                  ConnectOptions{.recovery_deadline = deadline});
@@ -157,8 +157,9 @@ class NodeWait {
 }  // namespace
 
 void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
-                         const Options& options, Clock::time_point deadline) {
-  NodeWait(config, directory, options, deadline).run();
+                         const std::optional<Server>& coordinator, const Options& options,
+                         Clock::time_point deadline) {
+  NodeWait(config, directory, coordinator, options, deadline).run();
 }
 
 }  // namespace mppctl

@@ -16,6 +16,7 @@ class CatchUpTimeout : public std::runtime_error {
 // other hosts' nodes. Throws at the deadline. Only prints a notice if the coordinator is on another
 // host and does not answer, because the hosts may start in any order.
 void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
-                         const Options& options, Clock::time_point deadline);
+                         const std::optional<Server>& coordinator, const Options& options,
+                         Clock::time_point deadline);
 
 }  // namespace mppctl

@@ -415,7 +415,11 @@ bool is_disconnected_standby(const ClusterConfig& config, const Server& server) 
 
 std::optional<Server> find_local_coordinator(const ClusterConfig& config,
                                              const fs::path& directory) {
-  for (const Server& server : select_servers(config, directory, {})) {
+  return find_running_coordinator(select_servers(config, directory, {}));
+}
+
+std::optional<Server> find_running_coordinator(const std::vector<Server>& servers) {
+  for (const Server& server : servers) {
     if (is_acting_coordinator(server) && server.get_status().state == "running") {
       return server;
     }

@@ -24,6 +24,8 @@ bool is_disconnected_standby(const ClusterConfig& config, const Server& server);
 // Returns the running server of this machine that acts as the coordinator.
 std::optional<Server> find_local_coordinator(const ClusterConfig& config,
                                              const fs::path& directory);
+// The same among `servers`.
+std::optional<Server> find_running_coordinator(const std::vector<Server>& servers);
 
 // Removes from `servers` those that `start` must not create or start in the usual way: a replaced
 // coordinator, and a standby that is not attached yet. Returns the latter.

@@ -217,7 +217,7 @@ void keep_removed_nodes(const ClusterConfig& stored, const fs::path& directory,
         servers, [](const Server& server) { return server.get_status().pid.has_value(); });
     if (servers.empty() || (!is_running && is_shrink_complete(config, directory))) return;
   }
-  config.nodes.insert(config.nodes.begin() + 1 + node_count, nodes.begin(), nodes.end());
+  append_removed_nodes(stored, config);
   validate_config(config);
 }
 
@@ -257,8 +257,8 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
 
 namespace {
 
-// A coordinator stops itself if its standby is promoted during its start. With `may_repeat`, the
-// command then begins again, and skips that server.
+// A coordinator stops itself if its standby is promoted before or during the command. With
+// `may_repeat`, the command then begins again, and skips that server.
 void start_servers(const Options& options, bool may_repeat) {
   const fs::path directory = get_cluster_directory(options);
   fs::create_directories(directory);
@@ -298,6 +298,7 @@ void start_servers(const Options& options, bool may_repeat) {
   LaunchContext context = make_launch_context(config, directory, options, *lock);
   check_settings_are_not_lost(config, stored.has_value(), local_servers, context.runtime);
 
+  const std::optional<Server> running_coordinator = find_running_coordinator(local_servers);
   const std::optional<Server> standby =
       extract_unattached_standby(config, directory, options, servers);
   const auto is_started = [](const Server& server) { return server.get_status().pid.has_value(); };
@@ -336,6 +337,8 @@ void start_servers(const Options& options, bool may_repeat) {
     configure_server(config, server, context);
   }
 
+  // A replaced coordinator, which `servers` omits, may still run for a moment.
+  const std::vector<Server>& usable_servers = options.node_names.empty() ? servers : local_servers;
   try {
     try {
       run_in_parallel(servers.size(), [&](size_t index) { servers[index].start(context); });
@@ -355,25 +358,32 @@ void start_servers(const Options& options, bool may_repeat) {
                    find_standby_with_wal_gap(config, servers, context.deadline)) {
       create_standby(config, *outdated, context, false);
     }
-    if (finish_upgrade(config, directory, options, context))
+    if (finish_upgrade(config, directory, find_running_coordinator(usable_servers), options,
+                       context))
       context.deadline = Clock::now() + options.get_timeout();
     store_password(config, directory);
     for (const Server& server : servers) make_referenced_tables_logged(config, server, options);
     // The remaining steps only wait, and must not delay a stop.
     lock.reset();
-    wait_for_data_nodes(config, directory, options, context.deadline);
+    wait_for_data_nodes(config, directory, find_running_coordinator(usable_servers), options,
+                        context.deadline);
     if (config.mirror_count >= count_zones(config)) {
       fmt::print(stderr,
                  "With one data node, each row has only one copy until the cluster is resized.\n");
     }
     wait_for_attachment(config, servers, context.deadline);
   } catch (const std::runtime_error&) {
-    const auto replaced = std::ranges::find_if(stopped_servers, [&](const Server& server) {
+    const auto is_replaced = [&](const Server& server) {
       return may_repeat && server.get_node().is_coordinator() && !is_replica(server) &&
              wait_until_superseded(config, server);
-    });
-    if (replaced == stopped_servers.end()) throw;
-    replaced->stop(true, context.deadline);
+    };
+    if (const auto replaced = std::ranges::find_if(stopped_servers, is_replaced);
+        replaced != stopped_servers.end()) {
+      replaced->stop(true, context.deadline);
+    } else if (!running_coordinator || !is_replaced(*running_coordinator) ||
+               !wait_until([&] { return !is_started(*running_coordinator); }, context.deadline)) {
+      throw;
+    }
     lock.reset();
     return start_servers(options, false);
   }

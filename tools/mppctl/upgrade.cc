@@ -458,10 +458,10 @@ std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::p
   return servers;
 }
 
-bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
+bool finish_upgrade(ClusterConfig config, const fs::path& directory,
+                    const std::optional<Server>& coordinator, const Options& options,
                     LaunchContext context) {
   const std::chrono::seconds timeout(options.timeout_seconds);
-  const std::optional<Server> coordinator = find_local_coordinator(config, directory);
   Rows is_pending;
   if (coordinator) {
     Connection connection(coordinator->get_node(), config.password, "postgres",

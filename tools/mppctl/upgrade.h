@@ -42,7 +42,8 @@ std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::p
 
 // Called when this machine's servers run. Returns false at once unless the cluster needs the
 // upgrade.
-bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
+bool finish_upgrade(ClusterConfig config, const fs::path& directory,
+                    const std::optional<Server>& coordinator, const Options& options,
                     LaunchContext context);
 
 // After an update of the coordinator's extension, converts the unlogged heap tables that
