@@ -19,6 +19,7 @@
 #include "coordinator/access/statement_snapshot.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/logical_decoding.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/coordinator.h"
@@ -206,6 +207,8 @@ void start_executor(QueryDesc* query, int flags) {
   register_held_snapshots();
   prepare_past_query(*query);
   note_partition_reads(*query);
+  call_cpp(
+      [&] { note_query_start([&] { return selects_distributed_ctid(*query->plannedstmt); }); });
   // Partition pruning calls stable functions.
   track_statement_run(query->snapshot, [&] {
     get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);

@@ -2,6 +2,7 @@
 
 #include "coordinator/cluster/dispatcher/dispatcher.h"
 #include "coordinator/cluster/dispatcher/hang_watchdog.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/transaction_wait.h"
 #include "coordinator/cluster/shared/admission.h"
@@ -41,6 +42,7 @@ void initialize_cluster() {
   initialize_admission();
   initialize_read_routing();
   initialize_snapshot_registry();
+  initialize_locator_stability();
   initialize_retained_snapshots();
   initialize_write_horizons();
   initialize_derived_maintenance();

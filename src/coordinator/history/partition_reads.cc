@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "postgres/error_boundary.h"
@@ -56,8 +57,10 @@ void note_partition_reads(const QueryDesc& query) {
 void note_snapshot_import(Node* statement) {
   if (!IsA(statement, VariableSetStmt)) return;
   const VariableSetStmt& setting = *castNode(VariableSetStmt, statement);
-  has_imported_snapshot |=
-      setting.kind == VAR_SET_MULTI && std::string_view(setting.name) == "TRANSACTION SNAPSHOT";
+  if (setting.kind != VAR_SET_MULTI || std::string_view(setting.name) != "TRANSACTION SNAPSHOT")
+    return;
+  has_imported_snapshot = true;
+  adopt_exporter_shards(strVal(&linitial_node(A_Const, setting.args)->val));
 }
 
 void check_partition_reads(Snapshot snapshot) {

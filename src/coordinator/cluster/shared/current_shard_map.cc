@@ -78,6 +78,7 @@ void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& q
                                                  may_have_had_more_nodes(layout),
                                                  layout.cluster_version,
                                                  previous ? previous->witnesses : Witnesses()});
+  get_shared_state().shard_count = static_cast<uint32_t>(layout.map.shards.size());
   read_cache();
 }
 

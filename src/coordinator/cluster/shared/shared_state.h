@@ -90,6 +90,8 @@ struct SharedState {
   std::atomic<std::chrono::steady_clock::time_point> last_bulk_request_time;
   // When a wait for a row lock last ended with a deadlock error.
   std::atomic<std::chrono::steady_clock::time_point> last_deadlock_time;
+  // The number of shards in the published map, or 0. It is assigned after the map.
+  std::atomic<uint32_t> shard_count = 0;
   std::array<NodeStatus, kMaxNodeCount> nodes;
 };
 

@@ -17,6 +17,7 @@ extern "C" {
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/pathnodes.h"
+#include "nodes/plannodes.h"
 #include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
@@ -283,6 +284,16 @@ void guard_inlined_ctid_conditions(PlannerInfo* root, const RelOptInfo& table) {
     sources.has_heap |= root->append_rel_list != NIL;
     add_checks(root->parse, sources);
   });
+}
+
+bool selects_distributed_ctid(const PlannedStmt& statement) {
+  foreach_node(RTEPermissionInfo, table, statement.permInfos) {
+    if (bms_is_member(SelfItemPointerAttributeNumber - FirstLowInvalidHeapAttributeNumber,
+                      table->selectedCols) &&
+        may_be_distributed(table->relid, table->inh))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace mpp
