@@ -20,10 +20,15 @@ class RecoverySourceSimulation : public Simulation {
     stop_node(stopped_node);
     while (get_primary().map.replicated_shard.find_replica(stopped_node) != nullptr) run_round();
     const NodeIndex damaged_node = draw(2) == 0 ? stopped_node : other_node;
+    const NodeIndex third_node = kSimulatedNodeCount - stopped_node - other_node;
+    const auto get_shard_id = [](const ReplicaRecord& record) { return record.replica.shard_id; };
     for (const Shard& shard : get_primary().map.shards) {
       const RemovedReplica* removed = shard.find_removed_replica(stopped_node);
       const ReplicaLocation* listed = shard.find_replica(other_node);
       if (removed == nullptr || listed == nullptr || shard.replicas.size() > 1) continue;
+      // A copy that has read the files before the damage would leave it undetected.
+      if (std::ranges::count(get_store(third_node).list_replicas(), shard.id, get_shard_id) > 0)
+        continue;
       const ReplicaLocation location = damaged_node == stopped_node ? removed->location : *listed;
       cluster_.damaged_replicas[{damaged_node, {shard.id, location.replica_id}}] = draw(3) == 0;
     }
@@ -56,6 +61,8 @@ class RecoverySourceSimulation : public Simulation {
     for (SimulatedNode& node : cluster_.nodes) old_disks.push_back(node.disk);
     run_steps(1000);
     check_convergence();
+    // A real coordinator does this before it truncates pg_xact, so its successor detects the disks.
+    get_primary().log_vote_numbers();
     cluster_.oldest_known_gxid = step_count == 0 ? kInvalidGxid : next_gxid_;
     for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) {
       cluster_.nodes[index].spare_disk = old_disks[index];
