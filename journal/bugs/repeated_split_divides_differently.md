@@ -26,8 +26,11 @@
 - **What remains undecidable:** A row that no sibling has, and that only some remaining candidates give to the part, was either lost or
   deleted. It is kept, and the command announces that deleted rows may return
   (`test_rows_that_other_shards_have_deleted_do_not_return`, an expected failure). Likewise, an updated row of a sibling that
-  may have assigned its origin again is either a later version of the disk's row or another row. Both are kept, as announced;
-  that follows from the rule, and has no test. `--force` is needed only if a database cannot be listed.
+  may have assigned its origin again is either a later version of the disk's row or another row. Both are kept, as announced
+  (`test_rows_that_a_sibling_from_an_unsplit_disk_has_updated_occur_once`, also an expected failure, with about 1,250 such rows of 17,500).
+- **A loss with `--force`:** That option continued without the list of a database that allows no connections, and a table of 100 rows there had 95
+  (`test_force_loses_no_row_of_a_database_without_connections`). Keeping every row is no fix: without the catalog, a table whose sibling is empty may still be hashed, and would get deleted rows
+  in a shard where no key lookup finds them. The command now refuses until the database can be listed or is dropped.
 - **A gap in the first fix:** A disk on which `VACUUM` had cleared the distribution columns could not repeat a split by hash, which other
   replicas had made, and the guard no longer applied. The segments still store the dropped column, so the record now also has the columns of
   each hashed table.

@@ -213,7 +213,7 @@ def resize_and_upgrade(cluster, node_count=3):
     wait_until(lambda: cluster.fetch_value("SELECT mpp.get_cluster_version()") == 7)
 
 
-def test_database_without_connections_needs_force_after_a_split(start_cluster):
+def test_database_without_connections_delays_the_recovery_after_a_split(start_cluster):
     cluster = create_facts(start_cluster(2, VERSION_6, max_node_count=3))
     # An interrupted DROP DATABASE leaves such an invalid database, whose tables do not matter.
     cluster.execute("CREATE DATABASE abandoned ALLOW_CONNECTIONS false")
@@ -226,7 +226,6 @@ def test_database_without_connections_needs_force_after_a_split(start_cluster):
     result = run_command(cluster, "recover-shard", "--accept-data-loss")
     assert result.returncode != 0
     assert 'database "archive" allows no connections' in result.stderr
-    assert "--force" in result.stderr
-    result = run_command(cluster, "recover-shard", "--accept-data-loss", "--force")
-    assert result.returncode == 0, result.stderr
+    cluster.execute("ALTER DATABASE archive ALLOW_CONNECTIONS true")
+    accept_data_loss(cluster)
     assert cluster.fetch_value("SELECT sum(amount) FROM facts") == ROW_COUNT

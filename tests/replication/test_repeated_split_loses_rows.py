@@ -253,6 +253,66 @@ def test_rows_that_other_shards_have_deleted_do_not_return(start_cluster):
         pytest.fail(f"{lost_count} lost shards have the rows of {share_count:.2f}")
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a sibling from an unsplit disk may have assigned the origin of an updated row again",
+)
+def test_rows_that_a_sibling_from_an_unsplit_disk_has_updated_occur_once(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    cluster.execute("ALTER TABLE notes DROP COLUMN key")
+    node = cluster.data_nodes[0]
+    disks = [node.copy_disk(name) for name in ("first_disk", "second_disk")]
+    resize_and_upgrade(cluster)
+    cluster.execute(LATE_INSERT)
+    lose_disk(cluster.data_nodes[2])
+    node.restore_disk(disks[0])
+    assert run_command(cluster, "start").returncode == 1
+    repeat_acceptance(cluster)
+    assert run_command(cluster, "rebalance").returncode == 0
+    [(row_count, distinct_count)] = cluster.execute(COUNTS)
+    assert row_count == distinct_count
+    # The part with the even id was recovered first, and has taken the rows of both divisions.
+    query = f"SELECT shard FROM mpp.shards WHERE node = '{node.name}' AND byte_count > 0"
+    shard_ids = {shard_id for (shard_id,) in cluster.execute(query)} - {-1}
+    if all(shard_id & ~1 in shard_ids for shard_id in shard_ids):
+        pytest.skip("the rebalance has moved no such part away from its sibling")
+    cluster.execute("UPDATE notes SET id = id")
+    cluster.execute("DELETE FROM facts WHERE amount = 0")
+    return_with_old_disk(cluster, node, disks[1])
+    repeat_acceptance(cluster)
+    [(row_count, distinct_count)] = cluster.execute(COUNTS)
+    if row_count > distinct_count:
+        pytest.fail(f"{row_count - distinct_count} rows have two versions")
+
+
+def test_force_loses_no_row_of_a_database_without_connections(start_cluster):
+    cluster = create_notes(start_cluster(2, VERSION_6, max_node_count=3))
+    cluster.execute("CREATE DATABASE archive")
+    tables = [f"small_{index}" for index in range(8)]
+    with cluster.connect(dbname="archive") as archive:
+        for index, table in enumerate(tables):
+            archive.execute(f"CREATE TABLE {table} (key int PRIMARY KEY, id int)")
+            # The row ids decide which part gets all rows that a shard has of the table.
+            insert = f"INSERT INTO {table} SELECT n, n FROM generate_series(1, %s::int) n"
+            archive.execute(insert, [500 * index])
+            archive.execute(f"DELETE FROM {table}")
+            archive.execute(insert, [100])
+        disks = copy_disks(cluster)
+        for table in tables:
+            archive.execute(f"ALTER TABLE {table} DROP COLUMN key")
+            archive.execute(f"VACUUM {table}")
+    resize_and_upgrade(cluster)
+    cluster.execute("ALTER DATABASE archive ALLOW_CONNECTIONS false")
+    return_with_unsplit_disk(cluster, disks)
+    run_command(cluster, "recover-shard", "--accept-data-loss", "--force")
+    cluster.execute("ALTER DATABASE archive ALLOW_CONNECTIONS true")
+    accept_data_loss(cluster)
+    with cluster.connect(dbname="archive") as archive:
+        queries = [f"SELECT count(*), count(DISTINCT id) FROM {table}" for table in tables]
+        assert [archive.execute(query).fetchone() for query in queries] == [(100, 100)] * 8
+
+
 def test_dropped_column_needs_no_force_without_a_split(cluster):
     cluster.execute("ALTER TABLE notes DROP COLUMN key")
     node = cluster.data_nodes[0]

@@ -183,7 +183,7 @@ bool may_repeat_unrecorded_split(const LostShard& shard, CoordinatorClient& coor
 // round-robin, and the catalog does not show which column that was. Returns the descriptions of the
 // tables that may be such ones, in hex.
 std::string describe_ambiguous_storages(const ClusterConfig& config,
-                                        const NodeConfig& coordinator_node, bool is_forced) {
+                                        const NodeConfig& coordinator_node) {
   constexpr char kQuery[] = R"(
       SET lock_timeout = '5s';
       SELECT string_agg(encode(mpp.describe_storage(table_name), 'hex'), '')
@@ -203,13 +203,13 @@ std::string describe_ambiguous_storages(const ClusterConfig& config,
       if (database.fetch_value("SELECT to_regclass('mpp.tables') IS NOT NULL") == "t")
         descriptions += database.fetch_value(kQuery);
     } catch (const std::runtime_error& error) {
-      const std::string message = fmt::format(
-          "the round-robin tables of database \"{}\" cannot be checked for dropped columns, "
-          "so a small one may lose older rows ({})",
+      // Without the list, such a table loses rows, or a hashed one gets those of other shards.
+      throw_error(
+          "nothing was changed, because the round-robin tables of database \"{}\" cannot be "
+          "checked "
+          "for dropped columns ({}); remove that cause, as with ALTER DATABASE ... "
+          "ALLOW_CONNECTIONS true, or drop the database",
           name, error.what());
-      if (!is_forced)
-        throw_error("nothing was changed, because {}; remove that cause, or add --force", message);
-      fmt::print("Because of --force, the recovery continues although {}.\n", message);
     }
   }
   return descriptions;
@@ -291,8 +291,7 @@ void recover_shards(const Options& options) {
   // This precedes each acceptance, because a restart of the coordinator discards the list.
   const std::string preparation =
       may_repeat_splits ? fmt::format("SELECT mpp.set_ambiguous_storages(decode('{}', 'hex')); ",
-                                      describe_ambiguous_storages(config, coordinator.get_node(),
-                                                                  options.is_forced))
+                                      describe_ambiguous_storages(config, coordinator.get_node()))
                         : "";
 
   // The activation of an old disk, or the verification of the files, can reveal a larger loss.
