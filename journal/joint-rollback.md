@@ -48,18 +48,30 @@ must block no restart. Only what has survived the rollback can tell these cases 
 | The file of `--config` has a node in use that the disk has drained or removed | Awaited without a timeout. The manual gives the edited file to all machines, so only an outdated file or a failed growth waits in vain |
 | `mppctl resize` stores the map's version beside the data directories | Chosen. A disk with a lower version is old, and awaits every node. An outdated file is only a weaker bound, so it blocks no restart |
 
-One case is left: X was drained on the old disk, or is not in its list; X stays down; the server's machine has no record of the later resize; and the start
+### Waiting for drained nodes
+
+That left a drained X that stays down, if neither the machine nor the start's file shows the later resize.
+
+| Rule | Verdict |
+|---|---|
+| Await every drained node | Only the last entries can be deleted, so each later restart of a cluster that has lost a machine would need `--force`, which also skips the check of all other nodes. Not built |
+| The same, with an operator's mark for a node that is gone for good | The same loss follows once a new machine takes that entry, or is appended instead. Not built |
+| Await a drained node that was up when the coordinator last saw it | Chosen. `dispatcher/drained_node_record` stores those nodes in the layout's header. A lost machine is down when it is drained, and a stopped one is noticed within 50 ms |
+
+The chosen rule makes `test_rolled_back_configuration_awaits_a_formerly_drained_node` pass, and also applies to elections. Two tests had killed a drained node together with the coordinator, and
+required a restart without it. Their disks equal those of the loss, so both failed with the rule; they now let the coordinator notice the stop first.
+The manual also stops the coordinator before the data nodes, so an orderly shutdown clears the record. A start that is not confirmed never does.
+
+One case is left: X was drained and stopped when the disks were copied, or is not in their list; X stays down; the server's machine has no record of the later resize; and the start
 gets no configuration file that shows it. Every disk and file that can be read then equals that of a cluster which has stopped X for good and lost power.
-If X is in no list, nothing has its address, and no rule can ask it. If X is drained, a rule could wait, but then for every cluster that has lost a node: only
-the last entries can be deleted, so each of its later restarts would need `--force`, which also skips the check of all other nodes. A mark for a node that is gone
-for good would end that, and the same loss would follow once a new machine takes that entry. Neither was built.
-`test_rolled_back_configuration_awaits_a_formerly_drained_node` is the expected failure.
+If X is in no list, nothing has its address, and no rule can ask it. Otherwise only the first two rules above would wait.
+`test_rolled_back_configuration_awaits_a_node_that_was_drained_and_stopped` is the expected failure.
 
 ## Cost
 
 After a restart of the whole cluster, one broken machine keeps it down until `mppctl start --force`, where 0.3.0 served after 5 s.
 `--force` first gives the running nodes 2 s to object. A node that was appended to the configuration, but never started, counts as such a machine.
-So does a stopped node that an outdated file of `--config` still has in use.
+So does a stopped node that an outdated file of `--config` still has in use, and a drained node that ran until the power cut. The latter needs `--force` only once.
 
 ## What remains
 

@@ -7,6 +7,7 @@ from harness.accounts import run_in_background
 from harness.cluster import run_mppctl
 from harness.hosts import Hosts
 from harness.node import Node
+from harness.waiting import wait_until
 
 
 def start_nodes(
@@ -29,6 +30,15 @@ def add_nodes(hosts: Hosts, node_count: int) -> None:
     start_nodes(hosts, hosts.data_nodes[previous_count:])
     hosts.run("resize", hosts.coordinator)
     hosts.wait_for_attachment()
+
+
+def kill_drained_node(hosts: Hosts, node: Node) -> None:
+    """Returns when the coordinator and its standby have recorded that the node is down."""
+    node.kill()
+    query = f"SELECT 1 FROM mpp.nodes WHERE name = '{node.name}' AND state = 'down'"
+    wait_until(lambda: hosts.execute(query))
+    hosts.execute("SELECT mpp.refresh_shard_views()")
+    hosts.wait_for_replay()
 
 
 def fail_growth(hosts: Hosts, node_count: int) -> None:

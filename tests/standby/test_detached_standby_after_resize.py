@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import create_accounts, make_balance_query
 from harness.cluster import run_mppctl
-from harness.growth import start_nodes
+from harness.growth import kill_drained_node, start_nodes
 from harness.manual_hosts import ManualHosts
 
 
@@ -19,7 +19,7 @@ def hosts(tmp_path):
 
 
 def start_with_one_voter(hosts, history):
-    """The second node is drained and "stopped", or is "unlisted"."""
+    """The second node is drained and "running" or "stopped", or is "unlisted"."""
     if history == "unlisted":
         hosts.set_data_nodes(1)
     hosts.start()
@@ -28,9 +28,8 @@ def start_with_one_voter(hosts, history):
     if history != "unlisted":
         hosts.set_data_nodes(2, drained_index=1)
         hosts.run("resize", hosts.coordinator)
-        hosts.data_nodes[1].kill()
-        query = "SELECT 1 FROM mpp.nodes WHERE state = 'down'"
-        wait_until(lambda: hosts.execute(query))
+    if history == "stopped":
+        kill_drained_node(hosts, hosts.data_nodes[1])
     hosts.wait_for_attachment()
 
 
@@ -97,6 +96,12 @@ def test_promotion_loses_no_commit(hosts, is_informed_node_up):
 def test_formerly_drained_node_objects_without_a_file(hosts):
     start_with_one_voter(hosts, "stopped")
     miss_detachment(hosts, is_informed_node_up=True)
+    assert_standby_is_not_promoted(hosts, has_config_file=False)
+
+
+def test_promotion_awaits_a_drained_node_that_was_running(hosts):
+    start_with_one_voter(hosts, "running")
+    miss_detachment(hosts, is_informed_node_up=False)
     assert_standby_is_not_promoted(hosts, has_config_file=False)
 
 

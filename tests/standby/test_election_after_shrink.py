@@ -2,7 +2,7 @@
 
 from harness import wait_until
 from harness.accounts import create_accounts, run_in_background
-from harness.growth import start_nodes
+from harness.growth import kill_drained_node, start_nodes
 from harness.manual_hosts import ManualHosts
 
 
@@ -23,7 +23,7 @@ def test_running_standby_awaits_no_node_that_was_drained_after_its_start(tmp_pat
         create_accounts(hosts)
         hosts.set_data_nodes(2, drained_index=1)
         hosts.run("resize", hosts.coordinator)
-        hosts.data_nodes[1].kill()
+        kill_drained_node(hosts, hosts.data_nodes[1])
         wait_for_voters(hosts, 1)
         hosts.execute("UPDATE accounts SET balance = 7")
         hosts.wait_for_replay()

@@ -7,7 +7,7 @@ import pytest
 
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts
-from harness.growth import add_nodes, fail_growth, start_nodes
+from harness.growth import add_nodes, fail_growth, kill_drained_node, start_nodes
 from harness.manual_hosts import ManualHosts
 
 
@@ -99,6 +99,8 @@ def test_outdated_configuration_blocks_no_election_after_a_shrink(tmp_path, is_d
         hosts.set_data_nodes(2 if is_drained else 1, drained_index=1)
         hosts.run("resize", hosts.coordinator)
         hosts.wait_for_attachment()
+        if is_drained:
+            kill_drained_node(hosts, removed_node)
         hosts.wait_for_replay()
         for node in (hosts.standby, hosts.coordinator, remaining_node, removed_node):
             node.kill()

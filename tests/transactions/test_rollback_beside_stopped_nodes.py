@@ -5,7 +5,7 @@ import pytest
 
 from harness import wait_until
 from harness.accounts import create_accounts, make_balance_query
-from harness.growth import add_nodes, fail_growth, start_nodes
+from harness.growth import add_nodes, fail_growth, kill_drained_node, start_nodes
 from harness.manual_hosts import ManualHosts
 
 
@@ -21,13 +21,19 @@ def list_base_servers(hosts):
     return [hosts.coordinator, hosts.standby, hosts.data_nodes[0]]
 
 
-def shrink_to_first_node(hosts, is_drained):
-    """Adds data1, and then drains or removes it. Returns that node, which still runs."""
+def shrink_to_first_node(hosts, is_drained, is_running=False):
+    """Adds data1, and then drains or removes it. Returns that node."""
     add_nodes(hosts, 2)
     node = hosts.data_nodes[1]
     hosts.set_data_nodes(2 if is_drained else 1, drained_index=1)
     hosts.run("resize", hosts.coordinator)
     hosts.wait_for_attachment()
+    if is_running:
+        hosts.execute("SELECT mpp.refresh_shard_views()")
+    elif is_drained:
+        kill_drained_node(hosts, node)
+    else:
+        node.kill()
     return node
 
 
@@ -106,15 +112,31 @@ def test_rolled_back_machine_awaits_a_formerly_removed_node(hosts):
     wait_until(lambda: "old copy" in fetch_error(hosts))
 
 
+def test_rolled_back_configuration_awaits_a_formerly_drained_node(hosts):
+    shrink_to_first_node(hosts, is_drained=True, is_running=True)
+    roll_back_machines(hosts)
+    hosts.set_data_nodes(2, drained_index=1)
+    start_nodes(hosts, list_base_servers(hosts))
+    assert_data1_is_awaited(hosts)
+    # An orderly restart does not end the wait.
+    hosts.run("stop", hosts.coordinator)
+    start_nodes(hosts, [hosts.coordinator])
+    assert_data1_is_awaited(hosts)
+    start_nodes(hosts, [hosts.data_nodes[1]])
+    wait_until(lambda: "old copy" in fetch_error(hosts))
+
+
 @pytest.mark.xfail(
     strict=True,
+    raises=pytest.fail.Exception,
     reason="all disks and files equal those of a cluster with a lost drained node",
 )
-def test_rolled_back_configuration_awaits_a_formerly_drained_node(hosts):
+def test_rolled_back_configuration_awaits_a_node_that_was_drained_and_stopped(hosts):
     shrink_to_first_node(hosts, is_drained=True)
     roll_back_machines(hosts)
     hosts.set_data_nodes(2, drained_index=1)
     start_nodes(hosts, list_base_servers(hosts))
+    # This fails as soon as a query is answered.
     assert_data1_is_awaited(hosts)
 
 
@@ -127,10 +149,8 @@ def restart_base_servers(hosts, has_config_file=True):
 @pytest.mark.parametrize("is_running", [False, True])
 @pytest.mark.parametrize("is_drained", [False, True])
 def test_emptied_node_blocks_no_restart(hosts, is_drained, is_running):
-    node = shrink_to_first_node(hosts, is_drained)
+    shrink_to_first_node(hosts, is_drained, is_running)
     hosts.execute("UPDATE accounts SET balance = 7")
-    if not is_running:
-        node.kill()
     hosts.set_data_nodes(2 if is_drained else 1, drained_index=1)
     restart_base_servers(hosts)
     assert hosts.fetch_balance() == 7
@@ -145,6 +165,26 @@ def test_emptied_node_blocks_no_restart(hosts, is_drained, is_running):
     for _ in range(2):
         restart_base_servers(hosts, has_config_file=False)
         assert hosts.fetch_balance() == 7
+
+
+def test_drained_node_that_is_lost_in_the_power_cut_needs_one_forced_start(hosts):
+    node = shrink_to_first_node(hosts, is_drained=True, is_running=True)
+    hosts.coordinator.kill()
+    node.kill()
+    restart_base_servers(hosts)
+    assert_data1_is_awaited(hosts)
+    hosts.run("start", hosts.coordinator, "--force")
+    hosts.execute("SELECT mpp.refresh_shard_views()")
+    restart_base_servers(hosts)
+    assert hosts.fetch_balance() == 0
+
+
+def test_drained_node_may_stay_down_after_a_shutdown(hosts):
+    node = shrink_to_first_node(hosts, is_drained=True, is_running=True)
+    for server in (*list_base_servers(hosts), node):
+        hosts.run("stop", server)
+    start_nodes(hosts, list_base_servers(hosts))
+    assert hosts.fetch_balance() == 0
 
 
 def test_failed_growth_blocks_no_restart(hosts):

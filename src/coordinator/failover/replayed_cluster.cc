@@ -35,7 +35,8 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
     cluster->node_sets_ = {read_quorum_nodes(*layout), list_nodes_with_replicas(layout->map)};
     cluster->awaited_nodes_ = cluster->node_sets_[0];
     cluster->awaited_nodes_.insert(cluster->node_sets_[1].begin(), cluster->node_sets_[1].end());
-    const std::set<NodeIndex> optional_nodes = list_optional_nodes(*layout);
+    const std::set<NodeIndex> optional_nodes =
+        list_optional_nodes(*layout, read_running_drained_nodes());
     for (NodeIndex index = 0; index < nodes.size(); ++index) {
       const bool is_optional = optional_nodes.contains(index);
       if (!nodes[index].is_drained || !is_optional) cluster->awaited_nodes_.insert(index);

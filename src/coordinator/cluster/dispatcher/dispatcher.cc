@@ -14,6 +14,7 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
+#include "coordinator/cluster/shared/optional_nodes.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
@@ -116,6 +117,7 @@ void run_dispatcher() {
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
   const std::set<NodeIndex> quorum_nodes = read_quorum_nodes(layout);
   const std::set<NodeIndex> witnesses = read_witnesses();
+  const std::set<NodeIndex> running_drained_nodes = read_running_drained_nodes();
   repair_auxiliary_files();
   flush_layout(layout, quorum_nodes);
   call_postgres([] { CommitTransactionCommand(); });
@@ -130,6 +132,7 @@ void run_dispatcher() {
   MeshOptions options = load_mesh_options();
   options.coordinator = {history.timeline, history.epochs.back().id};
   supervisor = new NodeSupervisor(options, std::move(history), is_restored, layout,
+                                  list_optional_nodes(layout, running_drained_nodes),
                                   raise_open_file_limit_and_get_max_session_count(),
                                   [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
@@ -164,6 +167,7 @@ void run_dispatcher() {
       }
     });
   }
+  shard_control.prepare_shutdown();
 }
 
 }  // namespace

@@ -42,13 +42,14 @@ std::set<NodeIndex> list_flagged_nodes(const NodeFlags& flags) {
 
 // The content of block 0.
 struct Header {
-  static constexpr size_t kFixedFieldCount = 4;
+  static constexpr size_t kFixedFieldCount = 5;
   uint32_t format_version = 0;
   PayloadLocation payload;
   // By node index: the quorum nodes, while they differ from the layout's nodes with replicas.
   // Otherwise all are false, as in the unused bytes after the header of releases up to 0.2.1.
   NodeFlags is_previous_node{};
   NodeFlags is_witness{};
+  NodeFlags is_running_drained{};
 };
 
 Header read_header() {
@@ -65,7 +66,8 @@ uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& qu
   const Header previous = read_header();
   Header header{.format_version = kLayoutFormatVersion,
                 .payload = write_payload(kLayoutFileNumber, previous.payload, serialize(layout)),
-                .is_witness = previous.is_witness};
+                .is_witness = previous.is_witness,
+                .is_running_drained = previous.is_running_drained};
   if (quorum_nodes != list_nodes_with_replicas(layout.map))
     header.is_previous_node = make_node_flags(quorum_nodes);
   return flush_header(header);
@@ -148,6 +150,7 @@ ClusterLayout load_layout() {
     renew_cluster_id();
     write_layout(layout);
     flush_witnesses({});
+    flush_running_drained_nodes({});
     std::filesystem::remove(kRestoredLayoutMarkerName);
   }
   if (std::string list; std::getline(std::ifstream(kEditedNodesMarkerName), list) &&
@@ -188,6 +191,16 @@ uint64_t flush_witnesses(const std::set<NodeIndex>& witnesses) {
   Header header = read_header();
   header.is_witness = make_node_flags(witnesses);
   return flush_header(header);
+}
+
+std::set<NodeIndex> read_running_drained_nodes() {
+  return list_flagged_nodes(read_header().is_running_drained);
+}
+
+void flush_running_drained_nodes(const std::set<NodeIndex>& nodes) {
+  Header header = read_header();
+  header.is_running_drained = make_node_flags(nodes);
+  flush_header(header);
 }
 
 void clear_previous_nodes() {

@@ -38,4 +38,8 @@ std::set<NodeIndex> read_witnesses();
 // Replaces them, and returns the end of the flushed WAL. Precondition: they are not active.
 uint64_t flush_witnesses(const std::set<NodeIndex>& witnesses);
 
+// Returns the drained nodes that were up when a dispatcher last saw them.
+std::set<NodeIndex> read_running_drained_nodes();
+void flush_running_drained_nodes(const std::set<NodeIndex>& nodes);
+
 }  // namespace mpp

@@ -9,7 +9,6 @@
 #include "common/log.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
-#include "coordinator/cluster/shared/optional_nodes.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
 
@@ -60,12 +59,12 @@ bool is_node_redundant(NodeIndex node_index) {
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
-                               const ClusterLayout& layout, size_t max_session_count,
-                               std::function<void()> wake_main_thread)
+                               const ClusterLayout& layout, std::set<NodeIndex> optional_nodes,
+                               size_t max_session_count, std::function<void()> wake_main_thread)
     : first_vote_number_(layout.first_vote_number),
       history_(std::move(history)),
       initial_node_count_(layout.nodes.size()),
-      optional_nodes_(list_optional_nodes(layout)),
+      optional_nodes_(std::move(optional_nodes)),
       wake_main_thread_(std::move(wake_main_thread)),
       upgrade_objection_deadline_(std::chrono::steady_clock::now() + options.peer_timeout),
       added_node_check_(is_restored ? std::nullopt

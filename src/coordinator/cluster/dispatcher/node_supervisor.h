@@ -25,10 +25,11 @@ struct NodeMessage {
 class NodeSupervisor {
  public:
   // `wake_main_thread` is called when a message has arrived or a node has come up.
-  // `is_restored` is true at the first start of a restored backup.
+  // `is_restored` is true at the first start of a restored backup. `optional_nodes` is the result
+  // of list_optional_nodes().
   NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
-                 const ClusterLayout& layout, size_t max_session_count,
-                 std::function<void()> wake_main_thread);
+                 const ClusterLayout& layout, std::set<NodeIndex> optional_nodes,
+                 size_t max_session_count, std::function<void()> wake_main_thread);
   // Joins the threads and marks all nodes as down.
   ~NodeSupervisor();
 

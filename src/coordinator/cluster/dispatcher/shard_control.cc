@@ -79,6 +79,7 @@ std::chrono::milliseconds ShardControl::run_due_work() {
   update_cluster_version();
   controller_.run_step(controller_time_);
   update_nodes();
+  drained_nodes_.run_step();
   if (has_request || last_step_time_ >= next_summary_time_) {
     next_summary_time_ = last_step_time_ + kStepInterval;
     state.summary.write_value(controller_.make_summary());
