@@ -41,3 +41,29 @@ def test_lookup_returns_a_row_without_an_identity(connect, table):
     reader.execute("COMMIT")
     assert list_read_derived_tables(reader, LOOKUP) == ["by_customer"]
     assert reader.execute(LOOKUP).fetchall() == [("old",), ("without id",)]
+
+
+def test_advance_joins_a_row_whose_identity_its_transaction_has_set(connection):
+    query = """SELECT region, count(*), sum(amount) FROM shipments JOIN customers USING (customer)
+               GROUP BY 1"""
+    # A smaller table would be scanned instead.
+    connection.execute("""
+        CREATE TABLE shipments (id int NOT NULL UNIQUE, customer int, amount int);
+        INSERT INTO shipments SELECT g, g * 7919::bigint % 3000017, 1
+        FROM generate_series(1, 3000000) g;
+        CREATE TABLE customers (customer int PRIMARY KEY, region int);
+        INSERT INTO customers SELECT g, 0 FROM generate_series(1, 100) g""")
+    connection.execute("CREATE INDEX ON shipments USING mpp_copy (customer)")
+    connection.execute(f"CREATE MATERIALIZED VIEW regions WITH (mpp.incremental) AS {query}")
+    connection.execute("ANALYZE shipments, customers")
+    connection.execute("""
+        ALTER TABLE shipments ALTER id DROP NOT NULL;
+        INSERT INTO shipments VALUES (NULL, 5, 1000);
+        UPDATE customers SET region = 1 WHERE customer = 5""")
+
+    # The new base lacks this transaction's changes, so it has the row without an id.
+    connection.execute("""
+        UPDATE shipments SET id = 0 WHERE id IS NULL;
+        ALTER TABLE shipments ALTER id SET NOT NULL;
+        SELECT mpp.advance_view('regions')""")
+    assert sorted(connection.execute("TABLE regions")) == [(0, 99, 99), (1, 2, 1001)]

@@ -14,9 +14,10 @@ extern "C" {
 namespace mpp {
 
 // A constraint is validated with the latest snapshot. A transaction with an older one sees its own
-// constraint nevertheless.
-bool do_constraints_hold(Oid relation_oid, Snapshot snapshot) {
+// constraint nevertheless. So does maintenance, whose base lacks the transaction's changes.
+bool do_constraints_hold(Oid relation_oid, const VersionRange& versions, Snapshot snapshot) {
   if (snapshot == InvalidSnapshot) return true;
+  const bool sees_validated_rows = !IsolationUsesXactSnapshot() && versions.is_current();
   return call_postgres([&] {
     Relation catalog = table_open(ConstraintRelationId, AccessShareLock);
     ScanKeyData key;
@@ -27,7 +28,7 @@ bool do_constraints_hold(Oid relation_oid, Snapshot snapshot) {
     bool do_all_hold = true;
     for (HeapTuple row = nullptr; do_all_hold && (row = systable_getnext(scan)) != nullptr;) {
       const bool is_own = TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(row->t_data));
-      do_all_hold = !(is_own && IsolationUsesXactSnapshot()) &&
+      do_all_hold = (!is_own || sees_validated_rows) &&
                     table_tuple_satisfies_snapshot(catalog, scan->slot, snapshot);
     }
     systable_endscan(scan);
@@ -38,7 +39,7 @@ bool do_constraints_hold(Oid relation_oid, Snapshot snapshot) {
 
 // A partition that was attached after the snapshot may have violated the named table's constraints.
 bool do_reference_constraints_hold(const BoundTable& table, Snapshot snapshot) {
-  const auto holds = [&](Oid oid) { return do_constraints_hold(oid, snapshot); };
+  const auto holds = [&](Oid oid) { return do_constraints_hold(oid, table.versions, snapshot); };
   if (!holds(table.named_oid)) return false;
   // describe_new_tables() has reduced table.partition_oids to a sample.
   if (table.partition_choice && !table.partition_oids.empty())

@@ -147,7 +147,7 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, Sna
   const bool are_keys_unique =
       !descriptor->schema.unique_keys.empty() && !is_reading_past() &&
       (!IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny())) &&
-      do_constraints_hold(RelationGetRelid(relation), snapshot);
+      do_constraints_hold(RelationGetRelid(relation), table.versions, snapshot);
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
     if (are_keys_unique && std::ranges::all_of(key.columns, [&](ColumnNumber column) {
           return TupleDescCompactAttr(relation->rd_att, column - 1)->attnullability ==
