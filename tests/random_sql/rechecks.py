@@ -132,6 +132,8 @@ STATEMENTS = [
     "SELECT n, (WITH own AS MATERIALIZED (SELECT id FROM entries WHERE id >= n)"
     " SELECT {a} + (SELECT sum(id) FROM own WHERE id > t.k) FROM t WHERE id = n AND {c}"
     " LIMIT 1 FOR UPDATE) FROM generate_series(1, 12) n",
+    "SELECT * FROM generate_series(0, 3) n, LATERAL (SELECT id, {a} FROM t WHERE id % 4 = n"
+    " AND (v = 0 OR id NOT IN (SELECT id + 1 FROM large_entries WHERE k = n)) FOR UPDATE) s",
 ]
 SETTINGS = [
     "mpp.bulk_modification_rows = 0",

@@ -36,9 +36,10 @@ class Sessions:
                 self.other.execute("COMMIT")
         outcome = future.result()
         self.writer.execute("COMMIT")
-        assert outcome.error is None, statement
+        # MERGE fails if it matches a row that the policy does not let it change.
+        assert outcome.sqlstate in (None, "42501"), statement
         rows = sorted(self.other.execute("TABLE t"))
-        return outcome.command_tag, sorted(outcome.rows, key=str), rows
+        return outcome.sqlstate, outcome.command_tag, sorted(outcome.rows, key=str), rows
 
 
 @pytest.mark.parametrize("target", TARGETS)

@@ -47,6 +47,14 @@ TupleTableSlot* read_original_cte(PlanState* copy) {
   return slot;
 }
 
+void mark_external_parameters_changed(PlanState* node) {
+  node->chgParam = bms_add_members(node->chgParam, node->plan->extParam);
+  // The rescan of `node` does not reach a CTE that belongs to a node above it.
+  foreach_ptr(PlanState, subplan, node->state->es_subplanstates) {
+    if (subplan != nullptr) UpdateChangedParamSet(subplan, node->plan->extParam);
+  }
+}
+
 void begin_recheck(CustomScanState* node, EState* executor, int flags) {
   Plan* plan = outerPlan(node->ss.ps.plan);
   outerPlanState(node) = ExecInitNode(plan, executor, flags);
@@ -56,6 +64,8 @@ void begin_recheck(CustomScanState* node, EState* executor, int flags) {
   auto& root = *as<RecheckRoot>(node);
   root.saved_parameters = palloc_array(ParamExecData, get_parameters(*executor).size());
   root.is_rescanned = !is_scanned_once(*executor, plan);
+  // Otherwise a scan would return the rows that its original has stored for other values.
+  if (root.is_rescanned) mark_external_parameters_changed(outerPlanState(node));
   call_cpp([&] { isolate_nodes(*executor, outerPlanState(node)); });
   // DELETE restarts the recheck before its first run.
   save_parameters(node);
@@ -76,12 +86,7 @@ void restart_recheck(CustomScanState* node) {
     if (!bms_is_member(id, child->plan->extParam)) parameters[id] = root.saved_parameters[id];
   }
   child->chgParam = bms_add_members(child->chgParam, node->ss.ps.chgParam);
-  if (!root.is_rescanned) return;
-  child->chgParam = bms_add_members(child->chgParam, child->plan->extParam);
-  // The rescan of `child` does not reach a CTE that belongs to a node above it.
-  foreach_ptr(PlanState, subplan, child->state->es_subplanstates) {
-    if (subplan != nullptr) UpdateChangedParamSet(subplan, child->plan->extParam);
-  }
+  if (root.is_rescanned) mark_external_parameters_changed(child);
 }
 
 constexpr CustomExecMethods kExecutorMethods{
@@ -136,7 +141,8 @@ EPQState* find_recheck(PlanState* node) {
 }
 
 void isolate_rechecks(const EState& executor, PlanState* root) {
-  if (executor.es_subplanstates != NIL &&
+  // One parameter only restarts the recheck.
+  if (get_parameters(executor).size() > 1 &&
       std::ranges::any_of(std::span(executor.es_relations, executor.es_range_table_size),
                           [](Relation table) { return table && is_distributed_table(table); })) {
     isolate_nodes(executor, root);
