@@ -474,6 +474,8 @@ void back_up_cluster(const Options& options) {
   const ClusterConfig stored = read_stored_config(options);
   ClusterConfig config = update_node_list(stored, options);
   append_removed_nodes(stored, config);
+  if (fs::exists(directory / kFormerConfigFileName))
+    append_removed_nodes(read_config(directory / kFormerConfigFileName), config);
   const std::optional<Server> coordinator = find_local_coordinator(config, directory);
   if (!coordinator) {
     throw_error("a backup runs beside the coordinator, but none is running on host \"{}\"",

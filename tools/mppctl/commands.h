@@ -10,6 +10,8 @@ namespace mppctl {
 
 // The cluster's description, in its directory.
 inline constexpr char kConfigFileName[] = "cluster.toml";
+// The stored description from before a start with fewer data nodes.
+inline constexpr char kFormerConfigFileName[] = "former_cluster.toml";
 // Identifies the backup from the first change that a restore makes to a data directory, until the
 // restore is complete or `start` is used instead.
 inline constexpr char kRestoreMarkerName[] = "restore.unfinished";

@@ -329,6 +329,8 @@ void start_servers(const Options& options, bool may_repeat) {
     }
   }
   if (stored) mark_edited_nodes(*stored, config, local_servers, context);
+  if (stored && stored->get_data_node_count() > config.get_data_node_count())
+    write_file(directory / kFormerConfigFileName, serialize_config(*stored));
   store_config(config, directory);
   if (!options.is_restoring) fs::remove(directory / kRestoreMarkerName);
   for (const Server& server : stopped_servers) {
