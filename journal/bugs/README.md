@@ -23,12 +23,13 @@ others, are the [known issues](../../README.md#known-issues).
 - [The new `attach-standby` could not attach a standby to a coordinator of 0.3.0](attach_standby_beside_previous_coordinator.md)
 - [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
 - [An upgrade left relpages low after a promotion or behind a locked table](attachment_keeps_low_relpages.md)
-- [ATTACH PARTITION is refused beside a locking cursor that has rechecked a row (open)](attachment_refused_after_recheck.md)
+- [ATTACH PARTITION was refused beside a locking cursor that had rechecked a row](attachment_refused_after_recheck.md)
 - [`attach-standby` denied that the coordinator was replaced, right after a promotion](attachment_right_after_promotion.md)
 - [An automatic snapshot outlived the extension](automatic_snapshot_outlives_extension.md)
 - [A backlog sustained an overload](backlog_sustains_overload.md)
 - [A backup failed although every shard had an intact replica](backup_avoids_whole_nodes.md)
 - [A backup or a new standby copied a zeroed block of a running coordinator](backup_copies_damaged_state_file.md)
+- [A backup with the edited configuration failed during a shrink](backup_during_shrink.md)
 - [A backup failed although other replicas could supply it](backup_fails_for_unreachable_replica.md)
 - [A backup filled a data node's disk](backup_fills_node_disk.md)
 - [The last step of a backup on the nodes trusted its parts, and raced with a killed command](backup_finishes_without_its_checks.md)
@@ -44,6 +45,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A backup took over a wrong file from its base](base_backup_with_exchanged_file.md)
 - [A build failed for a row that its transaction had deleted](build_fails_on_own_deleted_row.md)
 - [The memory of a bulk change was not counted after it had waited for its turn](bulk_change_memory_not_counted.md)
+- [A bulk modification raised the error of a version that another transaction was replacing](bulk_error_for_replaced_version.md)
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
 - [A bulk UPDATE computed unaffected generated columns again](bulk_update_recomputes_generated.md)
@@ -83,6 +85,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Files of two tables had one content key](content_key_shared_by_tables.md)
 - [Sampling methods that choose blocks were refused](contrib_sampling_refused.md)
 - [The coordinator could not start during a resize](coordinator_restart_during_resize.md)
+- [A lookup through a copy omitted rows whose identity was NULL in an old snapshot](copy_lookup_misses_null_identity.md)
 - [COPY succeeded despite a duplicate key](copy_reports_duplicate_late.md)
 - [COPY WHERE dropped the rows that matched a stable expression](copy_where_drops_rows.md)
 - [A correlated LIMIT had other rows for equal parameters](correlated_limit_deletes_whole_groups.md)
@@ -96,6 +99,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A client that assumes a heap's offsets can miss rows (open)](ctid_offsets_of_heap.md)
 - [An extraction by ranges of ctid blocks missed most rows](ctid_ranges_miss_rows.md)
 - [A walk over ctid blocks that no statement shows missed rows](ctid_tested_outside_statement.md)
+- [WHERE CURRENT OF changed no row once cleanup had removed the cursor's version](current_of_after_cleanup.md)
 - [WHERE CURRENT OF changed no row after another transaction's update](current_of_skips_updated_row.md)
 - [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
 - [`currtid2` does not follow a row's update](currtid_misses_updated_row.md)
@@ -208,6 +212,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The stop of a whole host failed a long cursor, open writers, and writes beside a cut link](host_stop_fails_long_cursor.md)
 - [An idle cluster does not rebuild its views after an accepted data loss](idle_view_stays_invalid_after_loss.md)
 - [A cursor kept the old setting of an immutable function](immutable_function_uses_outdated_setting.md)
+- [A parallel extraction by ctid ranges missed and repeated rows across a split](imported_snapshot_walk_spans_split.md)
 - [Counters revealed the rows behind an incremental view](incremental_view_prints_counters.md)
 - [An index check passed existing rows to the caller's function](index_function_reads_hidden_rows.md)
 - [An expression index gave old and new rows different keys](index_search_path.md)
@@ -216,6 +221,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A subscription's initial copy stopped all cleanup](initial_copy_blocks_cleanup.md)
 - [A stable function had several results if it was inlined, or in COPY](inlined_function_called_twice.md)
 - [An INSERT lost the order of its source](insert_returning_function_order.md)
+- [INSERT ... SELECT locked a referenced row while it waited for a duplicate key](insert_select_locks_reference_first.md)
 - [An old disk was accepted after a run with mpp.role=none](inspected_old_disk_is_accepted.md)
 - [A damaged file was not repaired from a node that was being drained](intact_file_is_never_used.md)
 - [Other roles read and write the internal tables](internal_tables_unprotected.md)
@@ -225,6 +231,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A JSON array loaded into an interval as seconds](json_array_loads_as_interval.md)
 - [A control character hid valid JSON lines](json_control_character_drops_lines.md)
 - [Epoch seconds in JSON loaded as a date in the year 170000](json_epoch_seconds_become_date.md)
+- [An export in JSON lines of `hstore[]` or of an empty vector did not load back](json_export_applies_casts.md)
 - [A JSON export cut rows at the end of a message](json_export_splits_rows_in_messages.md)
 - [A JSON key of over 63 bytes loaded as NULL](json_key_beyond_identifier_length.md)
 - [A name in another case matched only in ASCII](json_key_in_non_ascii_case.md)
@@ -261,6 +268,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A node that a shrink was removing could not be started with the edited file](leaving_node_is_not_restarted.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
 - [Restored nodes confirmed the original cluster's standby](leftover_standby_after_restore.md)
+- [A locking query with LIMIT locked rows that it did not return](limit_locks_extra_rows.md)
 - [XX000 for a write to a detaching partition with other columns than its parent](load_into_detaching_partition.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
 - [Three tests failed now and then](lock_test_races_with_maintenance.md)
@@ -280,6 +288,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [mppctl took a directory without one of its files for a new cluster](missing_file_starts_new_cluster.md)
 - [A coordinator without its succession file committed alone](missing_succession_file_splits_coordinators.md)
 - [mode() counted each spelling of a citext value](mode_of_citext.md)
+- [XX000 for a referenced row that moved into a partition as it was detached](move_into_detached_partition.md)
 - [Running nodes kept a moved node's old address](moved_node_unreachable_by_peers.md)
 - [A row from a partition without a key could take a key too early](moved_row_escapes_key_order.md)
 - [mppctl ran other roles' functions as the superuser](mppctl_search_path.md)
@@ -330,16 +339,19 @@ others, are the [known issues](../../README.md#known-issues).
 - [A deeply nested Parquet schema overflowed the stack](parquet_deep_schema_crashes.md)
 - [Deferred Parquet rows filled the session's memory](parquet_deferred_rows_fill_coordinator.md)
 - [A Parquet dictionary expanded without a limit](parquet_dictionary_exceeds_memory_limit.md)
+- [An integer or `money` column refused a very large or small Parquet float](parquet_float_has_an_exponent.md)
 - [A Parquet footer of 6 MB took 2.1 GB](parquet_footer_exceeds_memory_limit.md)
 - [INT96 timestamps were truncated](parquet_int96_is_truncated.md)
 - [Parquet values were converted by the column's type alone](parquet_logical_types_ignored.md)
 - [A damaged nested dictionary crashed the coordinator](parquet_nested_dictionary_crashes.md)
 - [Numbers from files changed in `money` and float columns](parquet_numbers_changed.md)
+- [A Parquet string was not parsed for a `bytea` column](parquet_string_is_raw_in_bytea.md)
 - [A domain check that ran in the parser gave a writer hidden rows](parser_runs_shadowing_domain.md)
 - [Matching took exponential time](partial_period_planning_time.md)
 - [Beside a lost file, a repairable one stayed damaged on the leader](partial_repair_skips_leader.md)
 - [ATTACH PARTITION sends a value of another role's table to its client](partition_ddl_logs_hidden_value.md)
 - [A partition got its table's generated value](partition_generation_expression.md)
+- [One partition's unique index made a bulk modification take FOR UPDATE in all partitions](partition_key_strengthens_lock.md)
 - [A partition among the data nodes left shards on both sides](partition_leaves_shards_on_both_sides.md)
 - [Partitions cannot be added in a loop over their table](partition_loop_refused.md)
 - [A partition ignored the policy of its parent](partition_statistics_visible.md)
@@ -390,6 +402,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [After a concurrent update, an UPDATE stored NULL or skipped the row](recheck_prunes_wrong_partition.md)
 - [A recheck read the correlated CTE of another row](recheck_reads_cte_of_other_row.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
+- [A recheck used the statement's state of a subquery](recheck_shares_statement_state.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
 - [recover-shard advised a command that it then refused](recovery_advises_refused_command.md)
@@ -403,11 +416,14 @@ others, are the [known issues](../../README.md#known-issues).
 - [A volatile WHERE failed a load with REJECT_TABLE](reject_table_evaluates_filter_twice.md)
 - [REJECT_TABLE rejected a NULL that was never inserted](reject_table_ignores_partition_trigger.md)
 - [A file name in Latin-1 was stored in the reject table](reject_table_stores_invalid_text.md)
+- [An upgrade did not repeat a failed repair of relpages](relpages_repair_is_not_repeated.md)
 - [A file that the leader had removed counted as verified](removed_file_counts_as_verified.md)
 - [A removed and a cut-off node elected a standby with an old disk](removed_node_elects_old_standby.md)
 - [A renewed snapshot missed a new partition](renewed_snapshot_misses_partition.md)
+- [An upsert at REPEATABLE READ left the lock order](repeatable_read_upsert_deadlock.md)
 - [A repeated `attach-standby` left databases with the extension of 0.3.0](repeated_attachment_skips_databases.md)
 - [A repeated backup left a part without its copy of the manifest](repeated_backup_skips_removed_node.md)
+- [A repeated backup reported success without the coordinator's files](repeated_backup_trusts_local_files.md)
 - [A cursor that moved to other nodes returned numeric rows twice](repeated_cursor_duplicates_numeric_rows.md)
 - [A sorted cursor that was repeated used the later settings of its session](repeated_cursor_uses_later_settings.md)
 - [A repeated SQL function computes its unused columns (open)](repeated_function_evaluates_unused_column.md)
@@ -436,6 +452,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A restarted subscription confirmed a commit that the data nodes had not stored](restarted_subscription_skips_quorum.md)
 - [A restore changes a distribution key that came from a dropped unique key](restore_changes_distribution_key.md)
 - [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
+- [`pg_restore` dropped the `toast.*` options of a heap table](restore_drops_toast_options.md)
 - [A restore failed on a setting that --set had replaced](restore_ignores_set_option.md)
 - [A backup with an in-place tablespace could not be restored](restore_in_place_tablespace.md)
 - [A killed restore could be neither repeated nor started](restore_interrupted_in_initdb.md)
@@ -459,6 +476,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An expression over a constant grouping key is NULL in the total row](rollup_key_without_column.md)
 - [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
 - [A row of a table with a checked index is locked before the table](row_lock_precedes_table_lock.md)
+- [A joint rollback lost commits while a node was down that the old disk had drained](running_drained_node_is_not_awaited.md)
 - [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
 - [Salvaged files kept a node from regaining its replicas](salvaged_files_block_copies.md)
 - [With three copies, salvaged files were removed without a verification](salvaged_files_removed_unverified.md)
@@ -488,6 +506,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A split lost and duplicated rows of a table whose distribution column was dropped](split_after_dropped_key.md)
 - [A split changed the ctids within a transaction](split_changes_ctid.md)
 - [After a split, an UPDATE took concurrently updated rows for deleted](split_loses_update.md)
+- [After a split, READ COMMITTED failed with 40001 on a deleted row](split_reports_deleted_row_as_moved.md)
 - [A CHECK with a stable expression was not enforced](stable_check_not_enforced.md)
 - [A function that is labeled STABLE draws random values on each node](stable_function_draws_on_each_node.md)
 - [A CTE with a stable function was computed twice](stable_function_in_copied_plan.md)
@@ -501,6 +520,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A stable function with LIMIT was two sources](stable_source_evaluated_twice.md)
 - [A join in a branch of UNION ALL was sorted by value in a stable function](stable_union_branch_order.md)
 - [A stable function's aggregates and whole results differed between calls](stable_whole_result_order.md)
+- [After a bulk modification's second attempt, a removed version was changed again](stale_lock_after_second_attempt.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
 - [The differences of stalled queries made all other operators spill](stalled_differences_fill_memory.md)
@@ -518,6 +538,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A query on the standby missed acknowledged commits](standby_reads_are_stale.md)
 - [With a standby, an open snapshot stopped all cleanup](standby_stops_cleanup.md)
 - [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
+- [mppctl start connected to a replaced coordinator that it had skipped](start_beside_replaced_coordinator.md)
 - [mppctl start failed while the standby replaced the coordinator](start_during_promotion_fails.md)
 - [A start reported the refusal of a node's previous disk](start_reports_outdated_refusal.md)
 - [start returned before its node had caught up](start_returns_before_catch_up.md)
@@ -527,7 +548,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [mppctl took a missing answer for a safe one](stop_proceeds_without_its_check.md)
 - [A joint rollback to before a resize lost commits while the added or formerly drained node was down](stopped_node_of_later_resize.md)
 - [Autovacuum runs a function of a copy's column type as the superuser](storage_analysis_runs_as_superuser.md)
-- [A heap's ctid can be refused beside a distributed table's (open)](stored_heap_ctid_refused.md)
+- [A heap's ctid was refused beside a distributed table's](stored_heap_ctid_refused.md)
 - [Wrong rows of 0.3.0's views survive the upgrade](stored_view_rows_stay_wrong.md)
 - [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
 - [A subplan computed rows and columns that its reader excludes (open)](subplan_computes_unused_column.md)
@@ -544,7 +565,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A committing session with a temporary table panicked when its postmaster died](temporary_schema_panics_at_exit.md)
 - [Temporary tables filled the list of snapshots for good](temporary_tables_fill_snapshot_list.md)
 - [A writer hung after the worker of its index check was terminated](terminated_key_worker_hangs_writer.md)
-- [A duplicate commits if an index's function relies on a third role's overload (open)](third_role_overload_admits_duplicate.md)
+- [A duplicate committed if an index's function relied on a third role's overload](third_role_overload_admits_duplicate.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
 - [A timeout that an exception block handled failed the COMMIT](timeout_in_exception_block_fails_commit.md)
 - [A timeout in a savepoint failed the COMMIT](timeout_in_savepoint_fails_commit.md)
@@ -552,9 +573,9 @@ others, are the [known issues](../../README.md#known-issues).
 - [A trigger's NEW had no ctid](trigger_new_ctid.md)
 - [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
 - [One TRUNCATE of partitions of two sources invalidated a view](truncation_of_two_sources_invalidates_view.md)
-- [Statements fail while no connected nodes have every shard (open)](two_cut_links_fail_statements.md)
+- [Statements failed while no connected nodes had every shard](two_cut_links_fail_statements.md)
 - [A two-phase subscription stalled at its first prepared transaction (open)](two_phase_subscription_stalls.md)
-- [The search for omitted overloads missed a typed literal and sort operators (open)](typed_literal_admits_duplicate.md)
+- [The search for omitted overloads missed a typed literal and sort operators](typed_literal_admits_duplicate.md)
 - [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
@@ -571,6 +592,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A returning node's damaged files displaced an intact replica](unverified_files_displace_replica.md)
 - [A damaged replica overwrote an intact one](unverified_replica_overwrites_intact_one.md)
 - [A leader that could not create segment files was never replaced](unwritable_leader_is_never_replaced.md)
+- [An UPDATE failed for a detaching partition with a column that its parent had dropped](update_beside_diverged_partition.md)
 - [An UPDATE could exchange two keys](update_exchanges_keys.md)
 - [A SET expression missed the effect of an earlier one](update_join_stable_target.md)
 - [A bulk UPDATE skipped a foreign key whose insert trigger was disabled](update_with_disabled_insert_trigger.md)
