@@ -48,10 +48,11 @@ EngineScan::EngineScan(CustomScanState* state, ExprState* filter)
   }
   while (executor->es_epq_active != nullptr) executor = executor->es_epq_active->parentestate;
   const auto entry = scans_by_node.find({executor, scan_.node});
-  if (entry != scans_by_node.end() &&
-      !call_postgres([&] { return is_scanned_once(*executor, &scan_.node->scan.plan); })) {
+  if (entry == scans_by_node.end()) return;
+  scan_.context = entry->second->scan_.context;
+  scan_.start_command_id = entry->second->scan_.start_command_id;
+  if (!call_postgres([&] { return is_scanned_once(*executor, &scan_.node->scan.plan); }))
     original_ = entry->second;
-  }
 }
 
 EngineScan::~EngineScan() { scans_by_node.erase({&scan_.get_executor(), scan_.node}); }
@@ -119,18 +120,20 @@ void EngineScan::choose_source() {
   }
 }
 
-EngineScan& EngineScan::get_row_source() {
+EngineScan& EngineScan::choose_row_source() {
   // If the original started now, its repetition filters would not have this scan's parameters.
   const bool has_same_rows =
       original_ != nullptr && !scan_.have_parameters_changed &&
       !original_->scan_.have_parameters_changed &&
-      (original_->batches_.has_input() || scan_.get_repetition_filters() == NIL);
+      (original_->batches_.has_input() || original_->scan_.get_repetition_filters() == NIL);
   return has_same_rows ? *original_ : *this;
 }
 
 bool EngineScan::fetch_batch() {
   next_row_index_ = 0;
-  EngineScan& source = get_row_source();
+  // Two runs can differ in their batches, so the source stays the same until a restart.
+  if (next_batch_index_ == 0) row_source_ = &choose_row_source();
+  EngineScan& source = *row_source_;
   if (!source.batches_.has_input()) source.choose_source();
   if (!source.batches_.read_batch(next_batch_index_, batch_)) {
     batch_ = {};
@@ -158,7 +161,7 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
                            ExecClearTuple(projection_->get_operand_slot()));
       return projection_->project_row();
     }
-    SlotConverter& source_converter = get_row_source().converter_;
+    SlotConverter& source_converter = row_source_->converter_;
     source_converter.store_row(batch_, next_row_index_++, slot);
     if (!source_converter.has_session_filters() || converter_.passes_filter(slot)) return;
     ResetExprContext(context);

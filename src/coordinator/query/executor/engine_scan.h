@@ -83,14 +83,15 @@ class EngineScan {
   // Returns null unless one request for a unique key answers the query.
   std::unique_ptr<BatchSource> try_key_read();
   void choose_source();
-  // Returns the scan whose batches this one returns.
-  EngineScan& get_row_source();
+  EngineScan& choose_row_source();
   bool fetch_batch();
   void discard_rows();
 
   ScanDescription scan_;
   // Set in EvalPlanQual's copy of a scan.
   EngineScan* original_ = nullptr;
+  // The scan whose batches this one returns.
+  EngineScan* row_source_ = this;
   SlotConverter converter_;
   std::unique_ptr<FetchProjection> projection_;
   DeferredTargets deferred_targets_;

@@ -34,8 +34,9 @@ struct ScanDescription {
 
   CustomScanState* const state;
   CustomScan* const node;
-  const StatementContext context;
-  const CommandId start_command_id;
+  // The copy of a scan for EvalPlanQual starts later, and has these two of its original.
+  StatementContext context;
+  CommandId start_command_id;
   ResourceOwner resource_owner = CurrentResourceOwner;
   // A child of the executor's context, which is reset before each new plan.
   MemoryContext planning_memory;
