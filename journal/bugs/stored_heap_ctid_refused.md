@@ -7,7 +7,7 @@
 - **Fix:** Unless one operand is a distributed table's ctid column, the check receives both values. It fails only if one is a heap's last offset and the other a
   distributed row of that block, which are the only rows that such a bound can miss.
 - **Rejected, not built:** Tracing each operand to its table. A stored `tid` can have come from either kind.
-- **Limits:** A value is still checked by itself in `unnest`, in a comparison of two subqueries or volatile expressions, in an equality with a computed column,
+- **Limits:** A value is still checked by itself in `unnest`, in a comparison of two subqueries or volatile expressions, in an equality with a computed column or a join key,
   and in a statement that looks up ctids in a stored column. There it cannot be told from [a heap's offsets](ctid_offsets_of_heap.md) for a distributed table.
 - **Test:** `tests/queries/test_stored_heap_ctid_refused.py`.
-- **Cost:** In a statement that reads a distributed table's ctid, the coordinator evaluates an equality of a stored `tid` with a constructed one, without an index or a hash join.
+- **Cost:** In a statement that reads a distributed table's ctid, the coordinator evaluates an equality of a stored `tid` with a constant or parameter, without an index.

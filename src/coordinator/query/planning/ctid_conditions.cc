@@ -1,5 +1,7 @@
 #include "coordinator/query/planning/ctid_conditions.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -156,7 +158,8 @@ void add_check(ListCell* cell, Node* other = nullptr) {
 }
 
 // The operands may be a heap's ctids that a table has stored or an outer query passes in, so the
-// check needs both values. That would keep an equality from finding a row by its ctid.
+// check needs both values. That would keep an equality from finding a row by its ctid, and from
+// being the key of a join.
 void add_comparison_check(ListCell* cell, Node* other, bool is_ordering,
                           const QueryLevels& levels) {
   Node* operand = as_node(lfirst(cell));
@@ -164,7 +167,9 @@ void add_comparison_check(ListCell* cell, Node* other, bool is_ordering,
   if (is_check(operand, 2) || is_check(other, 2)) return;
   const bool needs_both_values =
       is_ordering ? can_evaluate_twice(other)
-                  : is_stored_column(other, levels) || IsA(other, Const) ||
+                  : (is_stored_column(other, levels) &&
+                     !call_postgres([&] { return contain_vars_of_level(operand, 0); })) ||
+                        IsA(other, Const) ||
                         (IsA(other, Param) && as<Param>(other)->paramkind != PARAM_SUBLINK);
   if (needs_both_values) return add_check(cell, other);
   // Otherwise `other` gets the check of both values.
@@ -239,7 +244,14 @@ bool may_look_up_stored_tids(Query* query) {
 void add_checks(Query* query, const CtidSources& sources) {
   if (!sources.has_distributed) return;
   const bool has_stored_lookup = may_look_up_stored_tids(query);
+  // These are never evaluated, and must match the definition of an index.
+  absl::flat_hash_set<Node*> arbiter_nodes;
   visit_with_levels(query, [&](Node* node, const QueryLevels& levels) {
+    if (const auto* clause = as<OnConflictExpr>(node); IsA(node, OnConflictExpr)) {
+      for (Node* tree : {as_node(clause->arbiterElems), clause->arbiterWhere})
+        visit_descendants(tree, [&](Node* part, Index) { arbiter_nodes.insert(part); });
+    }
+    if (arbiter_nodes.contains(node)) return;
     visit_operands(node, [&](ListCell* cell, Node* other, bool is_ordering) {
       Node* operand = as_node(lfirst(cell));
       if (is_ctid_column(operand)) return;
