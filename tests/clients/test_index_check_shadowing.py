@@ -99,6 +99,23 @@ EXPRESSIONS = {
 }
 BODIES = {
     **{name: (setup, f"RETURN {text};") for name, (setup, text) in EXPRESSIONS.items()},
+    **{
+        f"statement_{text}": (COMPARISONS.format("="), text)
+        for text in [
+            "input = CASE WHEN input = '' THEN 'a' END;",
+            "IF input = '' THEN input = 'a'; END IF;",
+            "RETURN CASE WHEN CASE WHEN true THEN input = '' END THEN 'a' END;",
+            "RETURN 'a' FROM (SELECT input AS loop) source WHERE loop = '';",
+            "DECLARE is_set bool = input = ''; BEGIN IF is_set THEN RETURN 'a'; END IF; END;",
+            "DECLARE is_set bool := input = ''; BEGIN IF is_set THEN RETURN 'a'; END IF; END;",
+            "DECLARE k text DEFAULT left('a', (input = '')::int); BEGIN RETURN k; END;",
+            "DECLARE c CURSOR FOR SELECT WHERE input = ''; BEGIN FOR r IN c LOOP RETURN 'a'; "
+            "END LOOP; END;",
+            "DECLARE k text; BEGIN WHILE input = '' LOOP RETURN 'a'; END LOOP; END;",
+            "BEGIN RAISE USING MESSAGE = input = ''; "
+            "EXCEPTION WHEN OTHERS THEN RETURN translate(SQLERRM, 't', 'a'); END;",
+        ]
+    },
     "execute": (OVERLOAD, "EXECUTE 'SELECT rt' || 'rim($1)' INTO input USING input; RETURN input;"),
 }
 

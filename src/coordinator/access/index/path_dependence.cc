@@ -7,6 +7,8 @@
 
 #include "coordinator/access/index/index_code.h"
 #include "coordinator/access/index/shadowing_objects.h"
+#include "coordinator/access/index/source_operators.h"
+#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/analysis/function_source.h"
 #include "postgres/catalog_rows.h"
 #include "postgres/nested_types.h"
@@ -33,13 +35,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-// The operators that the parser looks up for a keyword.
-constexpr std::pair<std::string_view, const char*> kKeywordOperators[] = {
-    {"between", "<"}, {"between", "<="}, {"between", ">"}, {"between", ">="}, {"case", "="},
-    {"cycle", "<>"},  {"distinct", "="}, {"ilike", "~~*"}, {"ilike", "!~~*"}, {"in", "="},
-    {"in", "<>"},     {"like", "~~"},    {"like", "!~~"},  {"natural", "="},  {"nullif", "="},
-    {"similar", "~"}, {"similar", "!~"}, {"using", "="}};
 
 // Returns null if the object has been dropped.
 HeapTuple copy_cached_row(int cache_id, Oid oid) {
@@ -173,16 +168,11 @@ class LookupCollector {
   }
 
   void add_function(Oid function_oid) {
-    HeapTuple row = copy_cached_row(PROCOID, function_oid);
-    if (row == nullptr) return;
-    const auto& function = get_form<FormData_pg_proc>(row);
-    if (function_oid >= FirstNormalObjectId) {
-      if (visited_function_oids_.insert(function_oid).second)
-        pending_function_oids_.push_back(function_oid);
-    } else if (function.provolatile == PROVOLATILE_VOLATILE ||
-               function.proparallel != PROPARALLEL_SAFE) {
-      // These include all built-in functions that run a query, such as query_to_xml().
-      add_opaque_code();
+    if (function_oid < FirstNormalObjectId) {
+      if (function_oid != InvalidOid && analyze_function(function_oid).may_run_query)
+        add_opaque_code();
+    } else if (visited_function_oids_.insert(function_oid).second) {
+      pending_function_oids_.push_back(function_oid);
     }
   }
 
@@ -229,18 +219,18 @@ class LookupCollector {
     if (tokens.empty() || (!standard_conforming_strings && strchr(source, '\\') != nullptr))
       add_opaque_code();
     lookups_.names.emplace("", function_oid_);
+    for (const auto& [schema, name] : list_source_operators(tokens)) {
+      if (schema.empty()) lookups_.names.emplace(name, function_oid_);
+      add_operator(schema.empty() ? "pg_catalog" : schema, name);
+    }
     for (size_t index = 1; index < tokens.size(); ++index) {
       const Token& token = tokens[index];
       const bool follows_dot = tokens[index - 1].code == '.';
       const std::string& qualifier = follows_dot ? tokens[index - 2].text : "pg_catalog";
       if (token.code == kUnicodeIdentifier) add_opaque_code();
-      if (token.code == kOperator || token.code < kIdentifier) {
-        if (!follows_dot) lookups_.names.emplace(token.text, function_oid_);
-        add_operator(qualifier, token.text);
-      }
       if (token.code != kIdentifier) continue;
       const Token& next = get_token(tokens, index + 1);
-      add_keyword(token, next);
+      if (token.text == "execute" || token.text == "do") add_opaque_code();
       add_named_type(qualifier, token.text);
       // value.name can mean name(value).
       if (follows_dot != (next.code == '(')) {
@@ -249,16 +239,6 @@ class LookupCollector {
       } else if (follows_dot) {
         add_named_functions(qualifier, token.text);
       }
-    }
-  }
-
-  void add_keyword(const Token& token, const Token& next) {
-    if (token.text == "execute" || token.text == "do") add_opaque_code();
-    if (token.text == "case" && next.code == kIdentifier && next.text == "when") return;
-    for (const auto& [keyword, name] : kKeywordOperators) {
-      if (token.text != keyword) continue;
-      lookups_.names.emplace(name, function_oid_);
-      add_operator("pg_catalog", name);
     }
   }
 

@@ -16,6 +16,7 @@ enum TokenCode : uint16_t {
   kUnicodeIdentifier = 259,
   kString = 261,
   kOperator = 265,
+  kColonEquals = 270,
   kLessEquals = 272,
   kFirstKeyword = 275
 };
