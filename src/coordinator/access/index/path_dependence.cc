@@ -21,12 +21,13 @@ extern "C" {
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
-#include "catalog/pg_type_d.h"
+#include "catalog/pg_type.h"
 #include "funcapi.h"
 #include "parser/parser.h"
 #include "storage/lmgr.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/regproc.h"
@@ -72,6 +73,16 @@ std::vector<std::string> read_domain_checks(Oid type_oid) {
   return trees;
 }
 
+// Returns whether a built-in function runs a query, or the checks of a type that it gets as a
+// value.
+bool can_run_any_code(Oid function_oid) {
+  constexpr Oid kTypeInputOids[] = {F_PG_INPUT_IS_VALID, F_PG_INPUT_ERROR_INFO, F_DOMAIN_IN,
+                                    F_ARRAY_IN,          F_RECORD_IN,           F_RANGE_IN,
+                                    F_MULTIRANGE_IN};
+  return std::ranges::count(kTypeInputOids, function_oid) > 0 ||
+         analyze_function(function_oid).may_run_query;
+}
+
 // The names that an index's code may look up in its caller's search_path.
 struct NameLookups {
   // With a function that uses each. The empty name stands for those of types and the like.
@@ -80,6 +91,8 @@ struct NameLookups {
   Oid opaque_function_oid = InvalidOid;
   // The owners of SECURITY DEFINER functions, for whom the same search_path has other schemas.
   std::set<Oid> role_oids;
+  // The schemas of the base types in use, as of citext. Other writers have them in their paths.
+  std::set<Oid> type_schema_oids;
 };
 
 // Follows all code that the worker can reach before a function sets a path. Each step adds at least
@@ -90,10 +103,9 @@ class LookupCollector {
     for (const AttrNumber attribute : {Anum_pg_index_indexprs, Anum_pg_index_indpred})
       add_tree(call_postgres([&] { return read_index_definition(index, attribute); }));
     add_operator_classes();
-    while (!pending_function_oids_.empty()) {
+    for (add_casts(); !pending_function_oids_.empty(); add_casts()) {
       for (const Oid function_oid : std::exchange(pending_function_oids_, {}))
         add_definition(function_oid);
-      if (!lookups_.names.empty()) add_casts();
     }
     return std::move(lookups_);
   }
@@ -118,15 +130,21 @@ class LookupCollector {
     });
   }
 
-  // A source text has no token for an implicit cast.
+  // Built-in code can make an array or a multirange of any value.
+  [[nodiscard]] bool is_type_reached(Oid type_oid) const {
+    if (type_oid < FirstNormalObjectId || visited_type_oids_.contains(type_oid)) return true;
+    const Oid element_oid = call_postgres([&] {
+      return type_is_array(type_oid) ? get_element_type(type_oid) : get_multirange_range(type_oid);
+    });
+    return element_oid != InvalidOid && is_type_reached(element_oid);
+  }
+
+  // A source text has no token for an implicit cast, and to_json() looks for a cast when it runs.
   void add_casts() {
-    const auto is_reached = [&](Oid type_oid) {
-      return type_oid < FirstNormalObjectId || visited_type_oids_.contains(type_oid);
-    };
     visit_latest_catalog_rows(CastRelationId, [&](HeapTuple row) {
       const auto& cast = get_form<FormData_pg_cast>(row);
-      if (cast.oid >= FirstNormalObjectId && is_reached(cast.castsource) &&
-          is_reached(cast.casttarget)) {
+      if (cast.oid >= FirstNormalObjectId && (has_source_ || cast.casttarget == JSONOID) &&
+          is_type_reached(cast.castsource) && is_type_reached(cast.casttarget)) {
         add_function(cast.castfunc);
       }
     });
@@ -139,7 +157,12 @@ class LookupCollector {
 
   void add_tree(void* tree) {
     visit_descendants(tree, [&](Node* node, Index) {
-      visit_node_functions(node, [&](Oid function_oid) { add_function(function_oid); });
+      // add_type() covers the input function of a conversion.
+      if (!IsA(node, CoerceViaIO))
+        visit_node_functions(node, [&](Oid function_oid) { add_function(function_oid); });
+      // A conversion to regconfig, for example, looks up its value.
+      if (function_oid_ != InvalidOid && analyze_node(node).is_mutable())
+        lookups_.names.emplace("", function_oid_);
       if (IsA(node, RangeTblEntry)) add_relation(as<RangeTblEntry>(node)->relid);
       if (IsA(node, Var) || (is_scalar_operation(node) && !IsA(node, List) && !IsA(node, CaseWhen)))
         add_type(call_postgres([&] { return exprType(node); }));
@@ -150,6 +173,11 @@ class LookupCollector {
     if (type_oid < FirstNormalObjectId || visited_type_oids_.contains(type_oid)) return;
     foreach_oid(oid, call_postgres([&] { return list_nested_types(type_oid); })) {
       if (oid < FirstNormalObjectId || !visited_type_oids_.insert(oid).second) continue;
+      if (HeapTuple row = copy_cached_row(TYPEOID, oid)) {
+        const auto& type = get_form<FormData_pg_type>(row);
+        if (type.typtype == TYPTYPE_BASE && !IsTrueArrayType(&type))
+          lookups_.type_schema_oids.insert(type.typnamespace);
+      }
       for (const std::string& check : read_domain_checks(oid)) add_stored_tree(check.c_str());
     }
   }
@@ -169,8 +197,7 @@ class LookupCollector {
 
   void add_function(Oid function_oid) {
     if (function_oid < FirstNormalObjectId) {
-      if (function_oid != InvalidOid && analyze_function(function_oid).may_run_query)
-        add_opaque_code();
+      if (function_oid != InvalidOid && can_run_any_code(function_oid)) add_opaque_code();
     } else if (visited_function_oids_.insert(function_oid).second) {
       pending_function_oids_.push_back(function_oid);
     }
@@ -218,6 +245,7 @@ class LookupCollector {
     // The worker always has standard_conforming_strings.
     if (tokens.empty() || (!standard_conforming_strings && strchr(source, '\\') != nullptr))
       add_opaque_code();
+    has_source_ = true;
     lookups_.names.emplace("", function_oid_);
     for (const auto& [schema, name] : list_source_operators(tokens)) {
       if (schema.empty()) lookups_.names.emplace(name, function_oid_);
@@ -275,6 +303,7 @@ class LookupCollector {
   NameLookups lookups_;
   // The function whose body is being read, if any.
   Oid function_oid_ = InvalidOid;
+  bool has_source_ = false;
   std::vector<Oid> pending_function_oids_;
   absl::flat_hash_set<Oid> visited_function_oids_;
   absl::flat_hash_set<Oid> visited_type_oids_;
@@ -302,7 +331,7 @@ void check_path_independence(Relation index) {
   if (lookups.names.empty() && lookups.opaque_function_oid == InvalidOid) return;
   lookups.role_oids.insert(GetUserId());
   for (const Oid role_oid : lookups.role_oids) {
-    for (const auto& [name, object] : find_shadowing_objects(role_oid)) {
+    for (const auto& [name, object] : find_shadowing_objects(role_oid, lookups.type_schema_oids)) {
       const auto use = lookups.names.find(name);
       if (use != lookups.names.end()) report_dependence(index, use->second, object);
       if (lookups.opaque_function_oid != InvalidOid)

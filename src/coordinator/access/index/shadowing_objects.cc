@@ -153,8 +153,9 @@ void add_callable_objects(std::span<const Oid> schema_oids, ShadowingObjects& re
 
 }  // namespace
 
-ShadowingObjects find_shadowing_objects(Oid role_oid) {
-  const std::vector<Oid> schema_oids = list_path_schemas(role_oid);
+ShadowingObjects find_shadowing_objects(Oid role_oid, const std::set<Oid>& other_schema_oids) {
+  std::vector<Oid> schema_oids = list_path_schemas(role_oid);
+  schema_oids.insert(schema_oids.end(), other_schema_oids.begin(), other_schema_oids.end());
   ShadowingObjects result;
   if (schema_oids.size() == 1) return result;
   add_hiding_objects({schema_oids.begin(), std::ranges::find(schema_oids, PG_CATALOG_NAMESPACE)},

@@ -5,6 +5,7 @@
 // object in pg_catalog, or to a row's field.
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "postgres/server.h"
@@ -20,7 +21,8 @@ namespace mpp {
 using ShadowingObjects = std::map<std::string, ObjectAddress>;
 
 // Searches the schemas that the current search_path gives `role_oid`, other than the temporary one,
-// whose objects no other session uses. Ignores the types of arguments. Throws PostgresError.
-ShadowingObjects find_shadowing_objects(Oid role_oid);
+// whose objects no other session uses, and then `other_schema_oids`. Ignores the types of
+// arguments. Throws PostgresError.
+ShadowingObjects find_shadowing_objects(Oid role_oid, const std::set<Oid>& other_schema_oids);
 
 }  // namespace mpp
