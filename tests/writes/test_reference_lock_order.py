@@ -1,6 +1,7 @@
 """A statement locks the rows that it references only after it has written all of its own."""
 
 import pytest
+from psycopg import errors
 
 from harness.interleaving import run_interleaving
 
@@ -30,3 +31,14 @@ def test_wait_for_a_duplicate_causes_no_deadlock(connect, connect_reference, sta
     ]
     expected = run_interleaving(connect_reference, tables, steps)
     assert run_interleaving(connect, tables, steps) == expected
+
+
+def test_references_beyond_the_memory_limit_are_checked(start_cluster):
+    connection = start_cluster(2, {"mpp.session_memory_limit": "1MB"}).connect()
+    connection.execute("""
+        CREATE TABLE t (id bigint PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 300000);
+        CREATE TABLE child (id bigint REFERENCES t)""")
+    assert connection.execute("INSERT INTO child TABLE t").rowcount == 300000
+    with pytest.raises(errors.ForeignKeyViolation, match=r"\(300001\)"):
+        connection.execute("INSERT INTO child SELECT id + 1 FROM t")

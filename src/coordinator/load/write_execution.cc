@@ -112,24 +112,30 @@ std::vector<Oid> WriteExecution::list_relations(RowAction outcome) const {
   return relation_oids;
 }
 
+void WriteExecution::add_references(const WriteReport& report) {
+  for (size_t index = 0; index < report.foreign_key_values.size(); ++index) {
+    const Batch values = decode_batch(report.foreign_key_values[index]);
+    if (values.row_count == 0) continue;
+    references_.add_batch(values);
+    reference_keys_.emplace_back(report.relation_oid, index);
+  }
+}
+
 void WriteExecution::check_foreign_keys() {
-  for (auto& [relation_oid, target] : targets_) {
-    if (target.foreign_key_values.empty()) continue;
+  std::map<Oid, std::vector<ForeignKey>> foreign_keys;
+  Batch values;
+  for (size_t index = 0; references_.read_batch(index, values); ++index) {
+    const auto [relation_oid, key_index] = reference_keys_[index];
     const OpenRelation relation(relation_oid, NoLock);
-    const std::vector<ForeignKey> keys = list_foreign_keys(relation.get());
-    for (; !target.foreign_key_values.empty(); target.foreign_key_values.pop_front()) {
-      for (size_t index = 0; index < keys.size(); ++index) {
-        const Batch values = decode_batch(target.foreign_key_values.front().at(index));
-        run_foreign_key_trigger(relation.get(), keys[index],
-                                lock_referenced_rows(keys[index], values));
-      }
-    }
+    std::vector<ForeignKey>& keys = foreign_keys[relation_oid];
+    if (keys.empty()) keys = list_foreign_keys(relation.get());
+    const ForeignKey& key = keys.at(key_index);
+    run_foreign_key_trigger(relation.get(), key, lock_referenced_rows(key, values));
   }
 }
 
 void WriteExecution::accept_report(const WriteReport& report) {
-  if (!report.foreign_key_values.empty())
-    get_target(report.relation_oid).foreign_key_values.push_back(report.foreign_key_values);
+  add_references(report);
   for (const auto& [relation_oid, row_counts] : report.relations) {
     Target& target = get_target(relation_oid);
     for (size_t index = 0; index < row_counts.size(); ++index) {

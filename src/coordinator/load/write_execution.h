@@ -9,6 +9,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/query/executor/batch_store.h"
 #include "coordinator/write/table_writer.h"
 #include "execution/load/write_report.h"
 
@@ -47,18 +48,18 @@ class WriteExecution {
   void check_foreign_keys();
 
  private:
+  static constexpr size_t kMaxReferenceBytes = 16 << 20;
+
   // The table, or one of its partitions.
   struct Target {
     TableWriter writer;
     std::array<uint64_t, kRowActionCount> row_counts{};
     // The nodes on which the plan has buffered new rows.
     std::vector<NodeIndex> buffering_nodes;
-    // Those of each report. As in PostgreSQL, no referenced row is locked while the statement can
-    // still wait for a key, since that key's writer may need the row.
-    std::deque<std::vector<std::string>> foreign_key_values;
   };
 
   Target& get_target(Oid relation_oid);
+  void add_references(const WriteReport& report);
   void accept_report(const WriteReport& report);
   bool send_partition_writes();
 
@@ -72,6 +73,11 @@ class WriteExecution {
   // Reset after the last report.
   std::unique_ptr<StreamReceiver> reports_;
   bool is_plan_finished_ = false;
+  // The new rows' foreign key values. As in PostgreSQL, no referenced row is locked while the
+  // statement can still wait for a key, since that key's writer may need the row.
+  BatchStore references_{kMaxReferenceBytes};
+  // For each of those batches, its table and the index of its foreign key.
+  std::vector<std::pair<Oid, size_t>> reference_keys_;
 
   // The remaining members serve a partitioned table.
   std::unique_ptr<StreamSender> partition_stream_;
