@@ -16,13 +16,13 @@
   right only if the statement has evaluated the same things for the same row. A heap can fail too, but for other rows, and less often: here rows are sorted
   and read ahead, and PostgreSQL's plan does not evaluate those that the data nodes change.
 - **Fix:** `recheck_plan.cc` puts a node above the recheck's plan. The recheck gets the external parameters of that plan from the statement, and reads
-  a CTE without parameters through the statement's own plan. All other state is its own. A statement without a distributed table or executor parameters is unchanged.
-- **Regression:** The independent test of this fix found that the recheck of a correlated locking subquery with `LIMIT` kept the rows of that subquery's own CTE
-  for an earlier outer row. The node that resets the CTE is above the recheck's plan. Changed external parameters now reach all of the recheck's subplans.
+  a CTE that has no parameters or is defined above that plan through the statement's own plan. All other state is its own. A statement without a distributed table or executor parameters is unchanged.
+- **Regressions:** The first version gave the recheck its own store for every CTE with parameters. The independent test of the fix found that a correlated locking subquery
+  then kept its own CTE's rows for an earlier outer row. After that was reset, a volatile CTE still ran twice for one outer row. Such a CTE is now shared.
 - **Reviewed without a find:** Nested-loop parameters, Memoize, Material, function scans and multiple-column assignments keep their state in the recheck's nodes.
   RETURNING, WITH CHECK, the actions of `MERGE` and ON CONFLICT run in the statement, which sets a subquery's parameters at each call.
 - **Not imitated:** With some plans, PostgreSQL 18.6 skips a rechecked row that is joined with a `UNION ALL`. A union that the data nodes compute does not have that bug.
 - **Test:** `tests/writes/test_recheck_parameters.py`, `test_recheck_keeps_cte_of_outer_row.py`, `test_recheck_reuses_scan_of_outer_row.py`,
-  and the seeded `test_random_rechecks.py`. Its reference statement calls each subquery through a stable function,
+  `test_recheck_repeats_volatile_cte.py`, and the seeded `test_random_rechecks.py`. Its reference statement calls each subquery through a stable function,
   which has its own executor.
 - **Cost:** Two copies of the parameter array for each recheck. Not timed.

@@ -10,7 +10,9 @@
 
 extern "C" {
 #include "executor/executor.h"
+#include "miscadmin.h"
 #include "nodes/extensible.h"
+#include "nodes/nodeFuncs.h"
 }
 
 namespace mpp {
@@ -25,7 +27,7 @@ struct RecheckRoot {
   bool is_rescanned;
 };
 
-void isolate_nodes(const EState& executor, PlanState* root);
+void add_recheck_roots(const EState& executor, PlanState* root);
 
 std::span<ParamExecData> get_parameters(const EState& executor) {
   return {executor.es_param_exec_vals,
@@ -47,12 +49,50 @@ TupleTableSlot* read_original_cte(PlanState* copy) {
   return slot;
 }
 
+// Returns whether a node at or below `node` has the WITH clause of the plan `cte`.
+bool defines_cte(PlanState* node, void* cte) {
+  foreach_node(SubPlanState, initplan, node->initPlan) {
+    if (initplan->planstate == cte) return true;
+  }
+  return planstate_tree_walker(node, defines_cte, cte);
+}
+
+// Returns whether the statement's rows of `cte` are valid for any row that `recheck` evaluates.
+bool can_share_cte(PlanState* cte, PlanState* recheck) {
+  return bms_is_empty(cte->plan->extParam) ||
+         (bms_is_subset(cte->plan->extParam, recheck->plan->extParam) &&
+          !defines_cte(recheck, cte));
+}
+
+// Moves `scan` from the statement's store to one of its own executor, which is still empty.
+void use_own_store(CteScanState& scan) {
+  const EState* executor = scan.ss.ps.state;
+  Datum& leader = executor->es_param_exec_vals[as<CteScan>(scan.ss.ps.plan)->cteParam].value;
+  scan.leader = as<CteScanState>(DatumGetPointer(leader));
+  if (scan.leader->ss.ps.state == executor) {
+    scan.readptr = tuplestore_alloc_read_pointer(scan.leader->cte_table, scan.eflags);
+    return;
+  }
+  leader = PointerGetDatum(scan.leader = &scan);
+  scan.cte_table = tuplestore_begin_heap(true, false, work_mem);
+  tuplestore_set_eflags(scan.cte_table, scan.eflags);
+  scan.readptr = 0;
+}
+
+// Throws Error or PostgresError.
+void isolate_ctes(PlanState* recheck) {
+  for (PlanState* node : list_plan_nodes(*recheck->state, recheck)) {
+    auto* scan = as<CteScanState>(node);
+    if (!IsA(node, CteScanState) || scan->leader->ss.ps.state == node->state) continue;
+    call_postgres([&] {
+      if (!can_share_cte(scan->cteplanstate, recheck)) return use_own_store(*scan);
+      ExecSetExecProcNode(scan->cteplanstate, read_original_cte);
+    });
+  }
+}
+
 void mark_external_parameters_changed(PlanState* node) {
   node->chgParam = bms_add_members(node->chgParam, node->plan->extParam);
-  // The rescan of `node` does not reach a CTE that belongs to a node above it.
-  foreach_ptr(PlanState, subplan, node->state->es_subplanstates) {
-    if (subplan != nullptr) UpdateChangedParamSet(subplan, node->plan->extParam);
-  }
 }
 
 void begin_recheck(CustomScanState* node, EState* executor, int flags) {
@@ -66,7 +106,10 @@ void begin_recheck(CustomScanState* node, EState* executor, int flags) {
   root.is_rescanned = !is_scanned_once(*executor, plan);
   // Otherwise a scan would return the rows that its original has stored for other values.
   if (root.is_rescanned) mark_external_parameters_changed(outerPlanState(node));
-  call_cpp([&] { isolate_nodes(*executor, outerPlanState(node)); });
+  call_cpp([&] {
+    isolate_ctes(outerPlanState(node));
+    add_recheck_roots(*executor, outerPlanState(node));
+  });
   // DELETE restarts the recheck before its first run.
   save_parameters(node);
 }
@@ -116,19 +159,8 @@ void add_recheck_root(EPQState& recheck) {
   recheck.plan = &root->scan.plan;
 }
 
-void isolate_cte(const CteScanState& scan) {
-  const EState& executor = *scan.ss.ps.state;
-  if (!bms_is_empty(scan.cteplanstate->plan->extParam)) {
-    // Only the initialization of a CteScan reads this pointer to the owner of the stored rows.
-    executor.es_param_exec_vals[as<CteScan>(scan.ss.ps.plan)->cteParam].value = 0;
-  } else if (scan.leader->ss.ps.state != &executor) {
-    ExecSetExecProcNode(scan.cteplanstate, read_original_cte);
-  }
-}
-
-void isolate_nodes(const EState& executor, PlanState* root) {
+void add_recheck_roots(const EState& executor, PlanState* root) {
   for (PlanState* node : list_plan_nodes(executor, root)) {
-    if (IsA(node, CteScanState)) isolate_cte(*as<CteScanState>(node));
     if (EPQState* recheck = find_recheck(node)) call_postgres([&] { add_recheck_root(*recheck); });
   }
 }
@@ -145,7 +177,7 @@ void isolate_rechecks(const EState& executor, PlanState* root) {
   if (get_parameters(executor).size() > 1 &&
       std::ranges::any_of(std::span(executor.es_relations, executor.es_range_table_size),
                           [](Relation table) { return table && is_distributed_table(table); })) {
-    isolate_nodes(executor, root);
+    add_recheck_roots(executor, root);
   }
 }
 

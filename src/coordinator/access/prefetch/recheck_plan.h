@@ -6,7 +6,8 @@
 // ahead or changed by the data nodes.
 //
 // A recheck therefore shares only what cannot depend on the row: the external parameters of its
-// plan, and the CTEs without parameters. It computes everything else itself.
+// plan, and the CTEs that have no parameters or are defined above that plan. It computes everything
+// else itself.
 
 struct EPQState;
 struct EState;
