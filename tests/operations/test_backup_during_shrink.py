@@ -20,3 +20,13 @@ def test_backup_accepts_the_configuration_of_an_unfinished_shrink(tmp_path, runs
                 hosts.run("start", hosts.coordinator)
             hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
         run_mppctl("verify-backup", "--from", tmp_path / "backup")
+
+
+def test_backup_follows_two_starts_with_fewer_nodes(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True, node_count=4) as hosts:
+        hosts.start()
+        for node_count in (3, 2):
+            hosts.set_data_nodes(node_count)
+            hosts.run("start", hosts.coordinator)
+        hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
+        run_mppctl("verify-backup", "--from", tmp_path / "backup")

@@ -221,6 +221,17 @@ void keep_removed_nodes(const ClusterConfig& stored, const fs::path& directory,
   validate_config(config);
 }
 
+// The file of an earlier start stays if it has the same nodes and further ones.
+void store_former_config(const ClusterConfig& stored, const ClusterConfig& config,
+                         const fs::path& directory) {
+  const fs::path path = directory / kFormerConfigFileName;
+  if (stored.get_data_node_count() <= config.get_data_node_count() ||
+      (fs::exists(path) &&
+       format_node_list(read_config(path)).starts_with(format_node_list(stored) + ",")))
+    return;
+  write_file(path, serialize_config(stored));
+}
+
 // A stored standby cannot be removed, so its failing copy would fail each later start.
 void check_added_standby(const ClusterConfig& config, const fs::path& directory) {
   if (config.nodes[0].host != config.nodes.back().host) return;
@@ -329,8 +340,7 @@ void start_servers(const Options& options, bool may_repeat) {
     }
   }
   if (stored) mark_edited_nodes(*stored, config, local_servers, context);
-  if (stored && stored->get_data_node_count() > config.get_data_node_count())
-    write_file(directory / kFormerConfigFileName, serialize_config(*stored));
+  if (stored) store_former_config(*stored, config, directory);
   store_config(config, directory);
   if (!options.is_restoring) fs::remove(directory / kRestoreMarkerName);
   for (const Server& server : stopped_servers) {
