@@ -7,6 +7,7 @@
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index/index_checks.h"
 #include "coordinator/access/index/key_verification.h"
+#include "coordinator/access/index/owner_evaluation.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/page_functions.h"
@@ -127,6 +128,7 @@ void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_s
   call_if_set(previous_hooks.observe_function, event, function, hook_state);
   track_page_function(event, *function);
   track_function_call(event);
+  if (event == FHET_START) check_function_path();
 }
 
 PlannedStmt* run_postgres_planner(PlannerCall call) {

@@ -8,7 +8,10 @@
 
 extern "C" {
 #include "catalog/namespace.h"
+#include "catalog/pg_namespace_d.h"
 #include "tcop/tcopprot.h"
+#include "utils/acl.h"
+#include "utils/varlena.h"
 }
 
 namespace mpp {
@@ -28,6 +31,10 @@ constexpr std::pair<const char*, const char*> kFixedSettings[] = {
     {"mpp.enable_query_pushdown", "off"}};
 
 struct Evaluation {
+  Oid writer_oid = GetUserId();
+  Oid owner_oid = InvalidOid;
+  // The last one that check_function_path() has seen.
+  std::string checked_path;
   const char* restricted_path = nullptr;
   // The first one, even if a function has caught it.
   std::optional<Error> failure;
@@ -102,7 +109,7 @@ void note_server_error(void* /*argument*/) {
 
 void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<void()> evaluate) {
   const Oid owner_oid = table->rd_rel->relowner;
-  Evaluation evaluation;
+  Evaluation evaluation{.owner_oid = owner_oid};
   SetTempNamespaceState(InvalidOid, InvalidOid);
   // No code of the writer runs in this process, so it need not be able to SET ROLE to the owner.
   SetUserIdAndSecContext(owner_oid, SECURITY_RESTRICTED_OPERATION);
@@ -134,6 +141,31 @@ void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<v
 
 void check_owner_evaluation() {
   if (active_evaluation->failure) throw Error(active_evaluation->failure->get_info());
+}
+
+void check_function_path() {
+  Evaluation* evaluation = active_evaluation;
+  if (evaluation == nullptr || evaluation->failure || GetUserId() != evaluation->owner_oid ||
+      evaluation->checked_path == namespace_search_path) {
+    return;
+  }
+  call_cpp([&] { evaluation->checked_path = namespace_search_path; });
+  List* names = NIL;
+  SplitIdentifierString(pstrdup(namespace_search_path), ',', &names);
+  foreach_ptr(char, name, names) {
+    const Oid schema_oid = get_namespace_oid(name, true);
+    const auto has_usage = [&](Oid role_oid) {
+      return object_aclcheck(NamespaceRelationId, schema_oid, role_oid, ACL_USAGE) == ACLCHECK_OK;
+    };
+    if (schema_oid == InvalidOid || has_usage(evaluation->owner_oid) ||
+        !has_usage(evaluation->writer_oid)) {
+      continue;
+    }
+    return call_cpp([&] {
+      evaluation->failure = Error(sqlstate::kInsufficientPrivilege,
+                                  fmt::format("the table's owner lacks USAGE on schema {}", name));
+    });
+  }
 }
 
 }  // namespace mpp

@@ -18,4 +18,9 @@ void evaluate_as_table_owner(Relation table, Relation index, absl::FunctionRef<v
 // Throws if evaluate_as_table_owner() will fail, whatever happens next.
 void check_owner_evaluation();
 
+// Called when a function with a SET clause starts. Fails the evaluation if its search_path has a
+// schema that the writer may use, and that PostgreSQL omits for the owner. Does nothing outside
+// evaluate_as_table_owner(). C-style code.
+void check_function_path();
+
 }  // namespace mpp

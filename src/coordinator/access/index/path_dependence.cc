@@ -139,12 +139,13 @@ class LookupCollector {
     return element_oid != InvalidOid && is_type_reached(element_oid);
   }
 
-  // A source text has no token for an implicit cast, and to_json() looks for a cast when it runs.
+  // A source text has no token for an implicit cast, and built-in functions such as to_json() and
+  // that of text || value look for a cast when they run.
   void add_casts() {
     visit_latest_catalog_rows(CastRelationId, [&](HeapTuple row) {
       const auto& cast = get_form<FormData_pg_cast>(row);
-      if (cast.oid >= FirstNormalObjectId && (has_source_ || cast.casttarget == JSONOID) &&
-          is_type_reached(cast.castsource) && is_type_reached(cast.casttarget)) {
+      if (cast.oid >= FirstNormalObjectId && is_type_reached(cast.castsource) &&
+          is_type_reached(cast.casttarget)) {
         add_function(cast.castfunc);
       }
     });
@@ -245,7 +246,6 @@ class LookupCollector {
     // The worker always has standard_conforming_strings.
     if (tokens.empty() || (!standard_conforming_strings && strchr(source, '\\') != nullptr))
       add_opaque_code();
-    has_source_ = true;
     lookups_.names.emplace("", function_oid_);
     for (const auto& [schema, name] : list_source_operators(tokens)) {
       if (schema.empty()) lookups_.names.emplace(name, function_oid_);
@@ -303,7 +303,6 @@ class LookupCollector {
   NameLookups lookups_;
   // The function whose body is being read, if any.
   Oid function_oid_ = InvalidOid;
-  bool has_source_ = false;
   std::vector<Oid> pending_function_oids_;
   absl::flat_hash_set<Oid> visited_function_oids_;
   absl::flat_hash_set<Oid> visited_type_oids_;
