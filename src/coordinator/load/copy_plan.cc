@@ -275,10 +275,13 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format
                 "COPY with ON_NODES needs cluster version 7 for money in this lc_monetary", "",
                 "Upgrade all servers, or load the files without ON_NODES.");
   }
+  // With ON_NODES, a node that is cut off parses its input even if its shards have other replicas.
+  const bool would_use_cut_link =
+      are_shards_disconnected() || std::ranges::any_of(source_nodes, is_node_cut_off);
   std::optional<std::vector<ColumnSource>> columns;
   if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
       state->opts.default_print == nullptr && !state->opts.convert_selectively &&
-      !are_shards_disconnected()) {
+      !would_use_cut_link) {
     columns = describe_copy_columns(state, plan, scan);
   }
   if (!columns) {

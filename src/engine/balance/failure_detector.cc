@@ -205,6 +205,30 @@ void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reas
   }
 }
 
+// Finds the broken links that avoid_partitioned_nodes() skips, because an end was already avoided.
+// Both ends must still answer probes kPeerConnectionTime after the first report.
+void FailureDetector::detect_avoided_link_ends(double now) {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    Node& node = nodes_[index];
+    const double start_time = std::exchange(node.first_report_time, {}).value_or(now);
+    for (const NodeIndex peer_index : node.unreachable_peers) {
+      if (peer_index >= nodes_.size()) continue;
+      Node& peer = nodes_[peer_index];
+      if (!peer.input.is_up || node.is_cut_off || peer.is_cut_off) continue;
+      // The peers of a paused node report it too, but it does not report them.
+      const bool is_end_silent =
+          node.reason == AvoidanceReason::kSilent || peer.reason == AvoidanceReason::kSilent;
+      if (is_end_silent && std::ranges::count(peer.unreachable_peers, index) == 0) continue;
+      node.first_report_time = std::max(start_time, peer.down_time);
+      if (std::min(node.peer_report_time, peer.peer_report_time) <
+          *node.first_report_time + kPeerConnectionTime)
+        continue;
+      Node& end = node.reason != AvoidanceReason::kNone ? node : peer;
+      end.is_cut_off = end.reason != AvoidanceReason::kNone;
+    }
+  }
+}
+
 std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<const NodeInput> inputs,
                                                                   double now,
                                                                   double probe_interval) {
@@ -257,6 +281,7 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
                        list_reporting_peers(node_index)}});
     node.last_probe_time = now;
   }
+  detect_avoided_link_ends(now);
   return probes;
 }
 

@@ -39,8 +39,7 @@ class FailureDetector {
   [[nodiscard]] bool is_partition_suspected(NodeIndex node_index) const {
     return nodes_[node_index].partition_time.has_value();
   }
-  // Returns whether the node is avoided for a partition, or was so until either end of its broken
-  // link became avoided for another reason.
+  // Returns whether the node is the avoided end of a broken link, whatever its avoidance reason is.
   [[nodiscard]] bool is_cut_off(NodeIndex node_index) const {
     return nodes_[node_index].is_cut_off;
   }
@@ -77,6 +76,8 @@ class FailureDetector {
     std::optional<double> partition_time;
     // It has a broken link whose ends have both had the time to connect.
     bool has_overdue_link = false;
+    // Since when it reports a broken link of which no end is cut off yet.
+    std::optional<double> first_report_time;
     bool is_cut_off = false;
 
     // A slow node looks healthy once it has no work, so it stays avoided until `quarantine_end`.
@@ -90,6 +91,7 @@ class FailureDetector {
   void update_quarantines(double now);
   void update_noise_factor(double now);
   void avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons);
+  void detect_avoided_link_ends(double now);
   void set_reason(Node& node, AvoidanceReason reason, double now) const;
   [[nodiscard]] std::vector<NodeIndex> list_reporting_peers(NodeIndex node_index) const;
 

@@ -182,6 +182,47 @@ TEST_F(FailureDetectorTest, NodeStaysCutOffWhileAnEndOfItsLinkIsSilent) {
   EXPECT_TRUE(list_cut_off_nodes().empty());
 }
 
+TEST_F(FailureDetectorTest, SlowNodeIsCutOffWhileItsLinkIsReported) {
+  nodes_[2] = {.latency = 0.1, .bytes_per_second = 2.5e6};
+  ASSERT_EQ(advance_time(6), Reasons({{2, kSlowNetwork}}));
+  for (const auto& [index, peer_index] : std::map<NodeIndex, NodeIndex>{{1, 2}, {2, 1}}) {
+    nodes_[index].reply.unreachable_peers = {peer_index};
+    advance_time(3);
+    EXPECT_TRUE(list_cut_off_nodes().empty());
+    advance_time(4);
+    for (int step = 0; step < 100; ++step) {
+      advance_time(0.5);
+      ASSERT_EQ(list_cut_off_nodes(), std::vector<NodeIndex>{2});
+    }
+    nodes_[index].reply.unreachable_peers.clear();
+    advance_time(2);
+    EXPECT_TRUE(list_cut_off_nodes().empty());
+  }
+}
+
+TEST_F(FailureDetectorTest, PauseOfASlowNodeOrItsPeerIsNoCutLink) {
+  nodes_[2] = {.latency = 0.2, .bytes_per_second = 2.5e6};
+  ASSERT_EQ(advance_time(6), Reasons({{2, kSlowNetwork}}));
+  const auto expect_no_cut_off_node = [&](int seconds) {
+    for (int tick = 0; tick * kTickSeconds < seconds; ++tick) {
+      advance_time(kTickSeconds);
+      ASSERT_TRUE(list_cut_off_nodes().empty());
+    }
+  };
+  for (const auto& [paused_index, peer_index] : std::map<NodeIndex, NodeIndex>{{1, 2}, {2, 1}}) {
+    const double latency = std::exchange(nodes_[paused_index].latency, 100);
+    expect_no_cut_off_node(1);
+    nodes_[peer_index].reply.unreachable_peers = {paused_index};
+    expect_no_cut_off_node(20);
+    // Both report the link until they have connected again.
+    nodes_[paused_index].latency = latency;
+    nodes_[paused_index].reply.unreachable_peers = {peer_index};
+    expect_no_cut_off_node(2);
+    for (SimulatedNode& node : nodes_) node.reply.unreachable_peers.clear();
+    expect_no_cut_off_node(10);
+  }
+}
+
 TEST_F(FailureDetectorTest, SilentNodeDoesNotChangeTheAvoidedSideOfAPartition) {
   advance_time(5);
   nodes_[0].reply.unreachable_peers = nodes_[1].reply.unreachable_peers = {2, 3};

@@ -8,6 +8,7 @@
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/executor/speculative_run.h"
+#include "coordinator/query/node_assignment.h"
 #include "coordinator/query/optimization/query_optimization.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/shared_broadcast_history.h"
@@ -113,8 +114,10 @@ void ScanPlanner::optimize_plan() {
   const bool can_run_again =
       is_repeatable() && (bound_.postgres_source_indexes.empty() || !scan_.is_query_volatile());
   options_.can_restart = scan_.has_query() && can_run_again;
-  options_.may_read_derived_tables =
-      can_run_again && !avoids_derived_tables_ && is_view_rewrite_enabled();
+  // A plain table scan is the fallback beside cut links, and a copy's difference would use them.
+  options_.may_read_derived_tables = can_run_again && !avoids_derived_tables_ &&
+                                     is_view_rewrite_enabled() &&
+                                     (scan_.has_query() || !are_shards_disconnected());
   if (!is_repeatable()) options_.broadcast_history = nullptr;
   bound_.has_security_barrier_view |=
       call_postgres([&] { return has_row_barrier(scan_.get_executor()); });
