@@ -139,8 +139,8 @@ void FailureDetector::set_reason(Node& node, AvoidanceReason reason, double now)
   } else {
     node.partition_time = node.partition_time.value_or(now);
     const double confirmation_time = (noise_factor_ - 1) * kPartitionConfirmationTime;
-    const bool is_confirmed =
-        node.reason != AvoidanceReason::kNone || now >= *node.partition_time + confirmation_time;
+    const bool is_confirmed = node.reason != AvoidanceReason::kNone || node.is_cut_off ||
+                              now >= *node.partition_time + confirmation_time;
     if (!node.has_overdue_link || !is_confirmed) reason = AvoidanceReason::kNone;
   }
   node.is_cut_off |= reason == AvoidanceReason::kPartitioned;
@@ -188,20 +188,23 @@ void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reas
       broken_links[peer].push_back(index);
     }
   }
-  for (size_t index = 0; index < nodes_.size(); ++index)
-    nodes_[index].is_cut_off &= covered_link_counts[index] > 0;
   const auto get_priority = [&](const std::vector<size_t>& links) {
     const size_t index = &links - broken_links.data();
     const Node& node = nodes_[index];
     return std::tuple(!links.empty(), !node.input.is_irreplaceable,
-                      links.size() + covered_link_counts[index], node.partition_time.has_value());
+                      links.size() + covered_link_counts[index],
+                      node.partition_time.has_value() || node.is_cut_off);
   };
   while (true) {
     const auto links = std::ranges::max_element(broken_links, {}, get_priority);
-    if (links == broken_links.end() || links->empty()) return;
+    if (links == broken_links.end() || links->empty()) break;
     const size_t index = links - broken_links.begin();
     reasons[index] = AvoidanceReason::kPartitioned;
     for (const size_t peer : std::exchange(*links, {})) std::erase(broken_links[peer], index);
+  }
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    nodes_[index].is_cut_off &=
+        covered_link_counts[index] > 0 || reasons[index] == AvoidanceReason::kPartitioned;
   }
 }
 

@@ -182,6 +182,29 @@ TEST_F(FailureDetectorTest, NodeStaysCutOffWhileAnEndOfItsLinkIsSilent) {
   EXPECT_TRUE(list_cut_off_nodes().empty());
 }
 
+TEST_F(FailureDetectorTest, NodeStaysCutOffAfterAPauseWhileTheThresholdsAreRaised) {
+  const auto pause_node = [&](NodeIndex index) {
+    nodes_[index].latency = 100;
+    advance_time(2);
+    nodes_[index].latency = 0;
+  };
+  advance_time(5);
+  nodes_[0].reply.unreachable_peers = nodes_[2].reply.unreachable_peers = {1};
+  ASSERT_EQ(advance_time(1), Reasons({{1, kPartitioned}}));
+  nodes_[2].reply.unreachable_peers.clear();
+  for (NodeIndex index = 2; index < kNodeCount; ++index) {
+    pause_node(index);
+    advance_time(1);
+  }
+  for (NodeIndex index = 0; index < 2; ++index) {
+    pause_node(index);
+    for (int step = 0; step < 40; ++step) {
+      advance_time(0.05);
+      ASSERT_EQ(list_cut_off_nodes(), std::vector<NodeIndex>{1});
+    }
+  }
+}
+
 TEST_F(FailureDetectorTest, SlowNodeIsCutOffWhileItsLinkIsReported) {
   nodes_[2] = {.latency = 0.1, .bytes_per_second = 2.5e6};
   ASSERT_EQ(advance_time(6), Reasons({{2, kSlowNetwork}}));
