@@ -7,6 +7,7 @@
 #include "coordinator/catalog/triggers.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/row_constraints.h"
+#include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
@@ -66,6 +67,21 @@ Effect find_custom_scan_effect(const CustomScan& scan, EffectFinder find_effect)
              : Effect::kAny;
 }
 
+// A correlated locking subquery runs between the statement's changes, and skips the changed rows.
+bool skips_changed_rows(const LockRowsState& node) {
+  const EState& executor = *node.ps.state;
+  if (bms_is_empty(node.ps.plan->extParam) ||
+      call_postgres([&] { return is_scanned_once(executor, node.ps.plan); })) {
+    return false;
+  }
+  foreach_ptr(ExecAuxRowMark, mark, node.lr_arowMarks) {
+    foreach_ptr(ResultRelInfo, table, executor.es_opened_result_relations) {
+      if (table->ri_RelationDesc->rd_id == mark->rowmark->relid) return true;
+    }
+  }
+  return false;
+}
+
 // Excludes the target list and the filter. The planner puts no volatile function into an index
 // condition, a hash or merge key, or a parameter of Memoize.
 Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_strongest_effect) {
@@ -83,7 +99,6 @@ Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_stronge
     case T_IncrementalSort:
     case T_IndexOnlyScan:
     case T_IndexScan:
-    case T_LockRows:
     case T_Material:
     case T_Memoize:
     case T_MergeAppend:
@@ -114,6 +129,8 @@ Effect find_node_effect(PlanState* node, EffectFinder find_effect = find_stronge
     case T_Limit:
       return find_expression_effect({as<Limit>(plan)->limitOffset, as<Limit>(plan)->limitCount},
                                     find_effect);
+    case T_LockRows:
+      return skips_changed_rows(*as<LockRowsState>(node)) ? Effect::kAny : Effect::kNone;
     case T_ModifyTable:
       return find_modification_effect(as<ModifyTableState>(node));
     case T_Result:
