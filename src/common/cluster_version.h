@@ -27,6 +27,8 @@ struct ClusterVersionRange {
 inline constexpr ClusterVersionRange kSupportedVersions = {6, 7};
 // From this version on, data nodes learn of key updates, and store OriginStampRecords.
 inline constexpr uint32_t kOriginStampVersion = 7;
+// From this version on, a check of a disk can ask a data node which further nodes it knows.
+inline constexpr uint32_t kFurtherNodesVersion = 7;
 
 // Throws Error if `source`, which was written under `stored_version`, is too new for `versions`.
 inline void check_stored_version(std::string_view source, uint32_t stored_version,

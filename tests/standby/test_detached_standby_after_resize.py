@@ -12,9 +12,17 @@ from harness.growth import kill_drained_node, start_nodes
 from harness.manual_hosts import ManualHosts
 
 
+class MovableHosts(ManualHosts):
+    second_host_number = 4
+
+    def _add_node(self, header, name, host_number, port_offset):
+        host_number = self.second_host_number if name == "data1" else host_number
+        return super()._add_node(header, name, host_number, port_offset)
+
+
 @pytest.fixture
 def hosts(tmp_path):
-    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+    with MovableHosts(tmp_path / "hosts", node_count=2) as hosts:
         yield hosts
 
 
@@ -96,6 +104,9 @@ def test_promotion_loses_no_commit(hosts, is_informed_node_up):
 def test_formerly_drained_node_objects_without_a_file(hosts):
     start_with_one_voter(hosts, "stopped")
     miss_detachment(hosts, is_informed_node_up=True)
+    assert "did not get enough votes" in run_election(hosts, "promote", hosts.standby, False)
+    # The objection outlasts its node, also for reads.
+    hosts.data_nodes[1].kill()
     assert_standby_is_not_promoted(hosts, has_config_file=False)
 
 
@@ -108,8 +119,52 @@ def test_promotion_awaits_a_drained_node_that_was_running(hosts):
 @pytest.mark.parametrize("is_informed_node_up", [False, True])
 def test_promotion_asks_the_added_node_of_its_file(hosts, is_informed_node_up):
     start_with_one_voter(hosts, "unlisted")
-    miss_detachment(hosts, is_informed_node_up)
+    miss_detachment(hosts, is_informed_node_up, has_config_file=False)
     assert_standby_is_not_promoted(hosts, has_config_file=True)
+
+
+@pytest.mark.parametrize("is_informed_node_up", [False, True])
+def test_promotion_asks_the_added_node_of_its_voter(hosts, is_informed_node_up):
+    start_with_one_voter(hosts, "unlisted")
+    miss_detachment(hosts, is_informed_node_up)
+    assert_standby_is_not_promoted(hosts, has_config_file=False)
+
+
+def test_promotion_asks_the_new_address_of_a_removed_node(hosts):
+    hosts.start()
+    create_accounts(hosts)
+    hosts.execute("CREATE TABLE notes USING heap AS SELECT 0 AS id")
+    # The removed node keeps running at the address that the standby's configuration has.
+    hosts.set_data_nodes(1)
+    hosts.run("resize", hosts.coordinator)
+    hosts.wait_for_attachment()
+    hosts.second_host_number = 9
+    miss_detachment(hosts, is_informed_node_up=True, has_config_file=False)
+    assert_standby_is_not_promoted(hosts, has_config_file=True)
+
+
+def test_outdated_list_of_a_voter_blocks_no_promotion(hosts):
+    """The voter's stored configuration is from before a shrink, unlike that of the standby."""
+    hosts.start()
+    create_accounts(hosts)
+    first_node, removed_node = hosts.data_nodes
+    hosts.set_data_nodes(1)
+    hosts.run("resize", hosts.coordinator)
+    for node in (removed_node, hosts.standby):
+        node.kill()
+    start_nodes(hosts, [hosts.standby])
+    hosts.wait_for_attachment()
+    hosts.execute("UPDATE accounts SET balance = 7")
+    hosts.wait_for_replay()
+    hosts.wait_for_state("attached", hosts.standby)
+    for node in (hosts.coordinator, first_node):
+        node.kill()
+    start_nodes(hosts, [first_node], has_config_file=False)
+    query = "SHOW mpp.data_nodes"
+    rows = wait_until(lambda: hosts.execute(query, first_node), ignored_errors=(psycopg.Error,))
+    assert "data1" in rows[0][0]
+    hosts.promote("--timeout=60")
+    assert hosts.fetch_balance() == 7
 
 
 @pytest.mark.xfail(

@@ -1,5 +1,7 @@
 """A node that a resize has emptied blocks no promotion, if every copy of the file is current."""
 
+import pytest
+
 from harness import wait_until
 from harness.accounts import create_accounts, run_in_background
 from harness.growth import kill_drained_node, start_nodes
@@ -53,4 +55,25 @@ def test_restarted_standby_awaits_no_deleted_entry(tmp_path):
             node.kill()
         start_nodes(hosts, [hosts.standby, hosts.data_nodes[0]])
         hosts.promote("--timeout=60")
+        assert hosts.fetch_balance() == 7
+
+
+@pytest.mark.parametrize("command", ["promote", "detach-standby"])
+def test_running_server_awaits_no_removed_node(tmp_path, command):
+    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        removed_node = hosts.data_nodes[1]
+        hosts.set_data_nodes(1)
+        hosts.run("resize", hosts.coordinator)
+        wait_for_voters(hosts, 1)
+        hosts.execute("UPDATE accounts SET balance = 7")
+        winner, loser = hosts.standby, hosts.coordinator
+        if command == "detach-standby":
+            winner, loser = loser, winner
+        for node in (removed_node, loser, *hosts.data_nodes):
+            node.kill()
+        start_nodes(hosts, hosts.data_nodes)
+        hosts.run(command, winner, "--timeout=60")
+        hosts.coordinator = winner
         assert hosts.fetch_balance() == 7

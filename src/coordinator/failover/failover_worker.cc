@@ -256,13 +256,9 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
         !is_commit_position_requested()) {
       read_check_.reset();
     } else if (read_check_) {
-      const auto replies = list_replies<DiskCheckReply>(*read_check_->client);
-      if (read_check_->cluster.has_objection(replies)) {
-        read_check_.reset();
-      } else if (read_check_->cluster.is_read_confirmed(replies, records.back())) {
-        report_no_later_commit(read_round_number_);
-        read_check_.reset();
-      }
+      const std::optional<bool> is_confirmed = read_check_->poll_read_confirmation(records.back());
+      if (is_confirmed.value_or(false)) report_no_later_commit(read_round_number_);
+      if (is_confirmed.has_value()) read_check_.reset();
     } else if (!is_commit_position_recent()) {
       read_round_number_ = begin_confirmation_round({});
       read_check_ = start_replay_check(read_replayed_progress());

@@ -18,13 +18,13 @@ constexpr CommitProgress kUnlimitedProgress{INT64_MAX, INT64_MAX};
 bool MissedElectionCheck::poll_acceptance(std::optional<CommitProgress> disk_progress) {
   is_polled_ = true;
   const CommitProgress progress = disk_progress.value_or(kUnlimitedProgress);
-  if (std::exchange(checked_progress_, progress) != progress || !check_)
-    check_ = start_replay_check(progress);
+  if (!check_ || check_->disk_progress != progress) check_ = start_replay_check(progress);
   if (!check_) return false;
   const auto replies = list_replies<DiskCheckReply>(*check_->client);
+  if (check_->ask_further_nodes(replies)) return false;
   if (check_->have_all_nodes_accepted(replies)) return true;
   // The operator may have corrected the list of required nodes meanwhile.
-  if (std::chrono::steady_clock::now() >= check_->objection_deadline + kVoteTimeout) {
+  if (std::chrono::steady_clock::now() >= check_->start_time + get_peer_timeout() + kVoteTimeout) {
     log_missing_nodes(replies);
     check_.reset();
   }

@@ -20,7 +20,6 @@ class MissedElectionCheck {
   void log_missing_nodes(ReplayedCluster::Replies replies);
 
   std::optional<ReplayCheck> check_;
-  CommitProgress checked_progress_;
   bool is_polled_ = false;
   std::string logged_nodes_;
 };

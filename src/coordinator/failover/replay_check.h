@@ -19,20 +19,25 @@ CommitProgress read_start_progress();
 // Asks the data nodes whether they know a commit that this standby has not replayed.
 struct ReplayCheck {
   ReplayedCluster cluster;
-  uint64_t wal_position = 0;
+  CommitProgress disk_progress;
   std::unique_ptr<CandidateClient> client;
-  // Unless the disk is accepted by nodes that have kept running, every other node gets this time.
-  std::chrono::steady_clock::time_point objection_deadline =
-      std::chrono::steady_clock::now() + get_peer_timeout();
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
 
   // Returns whether the replies so far allow an election for `record`, or nullopt if they do so
   // unless a silent node objects before the deadline.
   [[nodiscard]] std::optional<bool> evaluate_replies(const ElectionRecord& record) const;
   // Returns whether no node has objected, and only optional ones have missed the deadline.
   [[nodiscard]] bool have_all_nodes_accepted(ReplayedCluster::Replies replies) const;
+  // Returns whether a read may rely on this disk, or nullopt while more replies may decide that.
+  std::optional<bool> poll_read_confirmation(const ElectionRecord& record);
+  // Starts the check again, and returns true, if `replies` name nodes that it has not asked.
+  bool ask_further_nodes(ReplayedCluster::Replies replies);
 
  private:
-  [[nodiscard]] bool is_objection_period_over(ReplayedCluster::Replies replies) const;
+  // Unless the disk is accepted by nodes that have kept running, every other node gets `period`.
+  [[nodiscard]] bool is_objection_period_over(
+      ReplayedCluster::Replies replies,
+      std::chrono::milliseconds period = get_peer_timeout()) const;
 };
 
 // Returns nullopt if no layout has been replayed, or the replay has advanced meanwhile.

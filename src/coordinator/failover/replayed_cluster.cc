@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
+#include "common/cluster_version.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/optional_nodes.h"
@@ -39,23 +41,49 @@ std::optional<ReplayedCluster> ReplayedCluster::read_state() {
         list_optional_nodes(*layout, read_running_drained_nodes());
     for (NodeIndex index = 0; index < nodes.size(); ++index) {
       const bool is_optional = optional_nodes.contains(index);
-      if (!nodes[index].is_drained || !is_optional) cluster->awaited_nodes_.insert(index);
+      if (!is_optional) cluster->awaited_nodes_.insert(index);
       if (!is_optional && (nodes[index].is_drained || index >= layout->nodes.size()))
         cluster->required_nodes_.insert(index);
     }
+    std::vector<Voter> former_nodes;
     // The operator's file may be later than this server's start.
     for (const auto& [index, node] : read_required_nodes()) {
-      if (index < nodes.size()) continue;
+      const Voter address{node.host, node.port};
+      if (index < nodes.size()) {
+        const bool is_in_use = index < layout->nodes.size() && !nodes[index].is_drained;
+        // A new machine may have taken the entry. The former one need not answer.
+        if (!is_in_use && cluster->nodes_[index] != address)
+          former_nodes.push_back(std::exchange(cluster->nodes_[index], address));
+        continue;
+      }
       cluster->awaited_nodes_.insert(cluster->nodes_.size());
       cluster->required_nodes_.insert(cluster->nodes_.size());
-      cluster->nodes_.push_back({node.host, node.port});
+      cluster->nodes_.push_back(address);
     }
+    cluster->entry_count_ = cluster->nodes_.size();
+    cluster->nodes_.insert(cluster->nodes_.end(), former_nodes.begin(), former_nodes.end());
     cluster->layout_nodes_ = layout->nodes;
+    cluster->can_ask_for_nodes_ = layout->cluster_version >= kFurtherNodesVersion;
+    cluster->may_have_had_more_nodes_ = may_have_had_more_nodes(*layout);
     cluster->witnesses_ = read_witnesses();
     cluster->history_ = read_replayed_history();
   }
   if (!AmWalReceiverProcess()) call_postgres(CommitTransactionCommand);
   return cluster;
+}
+
+bool ReplayedCluster::add_further_nodes(Replies replies) {
+  const auto reply = std::ranges::find_if(replies, [&](const std::optional<DiskCheckReply>& entry) {
+    return entry && entry->cluster_id == history_.cluster_id && !entry->further_nodes.empty();
+  });
+  if (reply == replies.end()) return false;
+  for (const Voter& node : (*reply)->further_nodes) {
+    // That configuration may also be from before a shrink or a failed growth.
+    if (!may_have_had_more_nodes_) awaited_nodes_.insert(nodes_.size());
+    nodes_.push_back(node);
+    ++entry_count_;
+  }
+  return true;
 }
 
 bool ReplayedCluster::is_objection(Replies replies, NodeIndex node_index) const {

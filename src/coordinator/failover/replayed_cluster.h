@@ -24,6 +24,14 @@ class ReplayedCluster {
     return history_.epoch_ids.contains(epoch_id);
   }
 
+  // Returns the value for VoteRequest::known_node_count.
+  [[nodiscard]] size_t get_known_node_count() const {
+    return can_ask_for_nodes_ ? entry_count_ : 0;
+  }
+  // Appends the nodes that only a data node's configuration lists. Returns whether there were any;
+  // `replies` then no longer belongs to this object.
+  bool add_further_nodes(Replies replies);
+
   // Returns whether a node has seen a commit or an epoch that the standby lacks.
   [[nodiscard]] bool has_objection(Replies replies) const;
   // The same for the nodes whose disks belong to this very cluster, whose objections stay true.
@@ -49,6 +57,8 @@ class ReplayedCluster {
   std::vector<ClusterNode> layout_nodes_;
   // Those, and then the nodes that a later resize may have added.
   std::vector<Voter> nodes_;
+  // The number of configuration entries that those cover. An entry can have two addresses.
+  size_t entry_count_ = 0;
   // Half of one of these sets stores each later commit, or an earlier change of the set.
   std::array<std::set<NodeIndex>, 2> node_sets_;
   // The nodes that may know a later commit.
@@ -59,6 +69,8 @@ class ReplayedCluster {
   // Most of these may store a later commit instead.
   std::set<NodeIndex> witnesses_;
   ReplayedHistory history_;
+  bool can_ask_for_nodes_ = false;
+  bool may_have_had_more_nodes_ = false;
 };
 
 }  // namespace mpp

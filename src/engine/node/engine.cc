@@ -18,6 +18,7 @@ class NodeEngine final : public Engine {
   NodeEngine(const EngineOptions& options, DurableStore& durable_store,
              PostgresEvaluator& postgres_evaluator)
       : node_index_(options.mesh.node_index),
+        configured_nodes_(options.mesh.data_nodes),
         mesh_(std::make_unique<TcpMesh>(
             options.mesh,
             MeshCallbacks{
@@ -111,20 +112,28 @@ class NodeEngine final : public Engine {
     store_.handle_coordinator_disconnect();
   }
 
+  [[nodiscard]] std::vector<Voter> list_further_nodes(size_t known_node_count) const {
+    std::vector<Voter> nodes;
+    for (size_t index = known_node_count; index > 0 && index < configured_nodes_.size(); ++index)
+      nodes.push_back({configured_nodes_[index].host, configured_nodes_[index].port});
+    return nodes;
+  }
+
   [[nodiscard]] std::string answer_candidate(std::string_view request) {
     const auto vote_request = deserialize<VoteRequest>(request);
     const auto [incarnation, vote_number, epoch, versions, was_activated] = store_.get_node_state();
     const CommitProgress progress{epoch.position, epoch.commit_position};
     if (vote_request.election_id == 0) {
       return serialize(DiskCheckReply{has_old_disk(vote_request, progress), epoch.epoch_id,
-                                      incarnation, epoch.cluster_id, epoch.node_index,
-                                      vote_number});
+                                      incarnation, epoch.cluster_id, epoch.node_index, vote_number,
+                                      list_further_nodes(vote_request.known_node_count)});
     }
     const Candidate candidate = cast_vote(kVoteFileName, vote_request, progress);
     return serialize(VoteReply{candidate, incarnation, epoch.epoch_id, epoch.commit_position});
   }
 
   const NodeIndex node_index_;
+  const std::vector<Endpoint> configured_nodes_;
   Mutex callback_mutex_;
   bool is_stopped_ ABSL_GUARDED_BY(callback_mutex_) = false;
   std::atomic<std::shared_ptr<std::string>> superuser_password_;

@@ -46,6 +46,8 @@ struct VoteRequest {
   // What the candidate's disk contains. Absent if the candidate has been in sync with its partner
   // since its start, which shows that the disk is not an old copy.
   std::optional<CommitProgress> disk_progress = std::nullopt;
+  // Unless 0, asks for DiskCheckReply::further_nodes. Needs kFurtherNodesVersion.
+  uint64_t known_node_count = 0;
 };
 
 struct VoteReply {
@@ -66,6 +68,8 @@ struct DiskCheckReply {
   uint64_t cluster_id = 0;
   uint64_t node_index = 0;
   uint64_t vote_number = 0;
+  // The entries of the node's configuration from VoteRequest::known_node_count on.
+  std::vector<Voter> further_nodes = {};
 };
 
 // In ascending order, so that the minimum is the joint result of several elections.
