@@ -59,7 +59,7 @@ class Cluster:
         node_count: int = 3,
         settings: Mapping[str, object] | None = None,
         has_mirrors: bool = False,
-        max_node_count: int = 0,
+        max_node_count: int = 8,
     ) -> None:
         self.directory = directory
         self.settings: dict[str, object] = {**TEST_SETTINGS, **(settings or {})}

@@ -30,7 +30,7 @@ class Hosts:
     ) -> None:
         directory.mkdir()
         self._directory = directory
-        self._ports = PortReservation(2 + 4 * node_count)
+        self._ports = PortReservation(2 + 4 * max(node_count, 4))
         self._config_path = directory / "cluster.toml"
         settings = {**TEST_SETTINGS, "mpp.peer_timeout": "3s", **(settings or {})}
         self._lines = [
