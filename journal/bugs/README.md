@@ -214,6 +214,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A cursor kept the old setting of an immutable function](immutable_function_uses_outdated_setting.md)
 - [A parallel extraction by ctid ranges missed and repeated rows across a split](imported_snapshot_walk_spans_split.md)
 - [Counters revealed the rows behind an incremental view](incremental_view_prints_counters.md)
+- [A loader got 42501 for an index's function that used no shadowed name](index_check_refuses_unrelated_token.md)
 - [An index check passed existing rows to the caller's function](index_function_reads_hidden_rows.md)
 - [An expression index gave old and new rows different keys](index_search_path.md)
 - [A temporary domain received hidden rows](index_temporary_type.md)
@@ -272,6 +273,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [XX000 for a write to a detaching partition with other columns than its parent](load_into_detaching_partition.md)
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
 - [Three tests failed now and then](lock_test_races_with_maintenance.md)
+- [A correlated locking subquery returned rows that its statement had changed](locking_subquery_misses_own_changes.md)
 - [One unrepairable file kept all tables of its shard at one copy](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
@@ -371,6 +373,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A past read restored a revoked access](past_read_restores_revoked_access.md)
 - [Clients wait without a limit while all processes of the coordinator are paused (open)](paused_coordinator_blocks_clients.md)
 - [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
+- [The test of a paused node failed if that node was already avoided as slow](paused_node_test_races_with_slow_node.md)
 - [A coordinator with one paused worker was never replaced](paused_worker_blocks_promotion.md)
 - [approx_percentile had no bound for subnormal values](percentile_of_subnormal_values.md)
 - [An extension's settings did not reach the nodes](pgcrypto_builtin_crypto_setting.md)
@@ -403,6 +406,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A recheck read the correlated CTE of another row](recheck_reads_cte_of_other_row.md)
 - [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
 - [A recheck used the statement's state of a subquery](recheck_shares_statement_state.md)
+- [A subquery that only a cursor's recheck reached had the partitions and the role of the fetch](recheck_starts_subquery_late.md)
 - [The replacement of a damaged record table waited for a backup](record_repair_waits_for_backup.md)
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
 - [recover-shard advised a command that it then refused](recovery_advises_refused_command.md)
@@ -565,7 +569,9 @@ others, are the [known issues](../../README.md#known-issues).
 - [A committing session with a temporary table panicked when its postmaster died](temporary_schema_panics_at_exit.md)
 - [Temporary tables filled the list of snapshots for good](temporary_tables_fill_snapshot_list.md)
 - [A writer hung after the worker of its index check was terminated](terminated_key_worker_hangs_writer.md)
+- [A test's added nodes used ports that it had not reserved](test_grows_beyond_reserved_ports.md)
 - [A duplicate committed if an index's function relied on a third role's overload](third_role_overload_admits_duplicate.md)
+- [The check of a tid comparison broke FULL JOIN and the inference of ON CONFLICT](tid_check_changes_plan_requirements.md)
 - [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
 - [A timeout that an exception block handled failed the COMMIT](timeout_in_exception_block_fails_commit.md)
 - [A timeout in a savepoint failed the COMMIT](timeout_in_savepoint_fails_commit.md)
@@ -577,6 +583,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A two-phase subscription stalled at its first prepared transaction (open)](two_phase_subscription_stalls.md)
 - [The search for omitted overloads missed a typed literal and sort operators](typed_literal_admits_duplicate.md)
 - [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
+- [A duplicate committed through code that the check of an index's names did not follow](unfollowed_code_admits_duplicate.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
 - [A sequence that had become logged repeated 32 values](unlogged_sequence_repeats.md)
@@ -641,10 +648,12 @@ others, are the [known issues](../../README.md#known-issues).
 - [A ranking function made its window lose a subquery's order](window_order_beside_rank.md)
 - [Windows with equal keys ordered their peers differently](windows_share_peer_order.md)
 - [A starting view worker misses a reload of the configuration](worker_misses_reload.md)
+- [A duplicate committed through the cast of a concatenation, or a schema that the owner may not use](worker_resolves_other_code.md)
 - [A writer's temporary function received hidden rows](worker_uses_named_temp_schema.md)
 - [VACUUM could not end the stop limit of transaction ids](wraparound_limit_is_permanent.md)
 - [The protection of transaction ids recursed in a warning](wraparound_warning_panics.md)
 - [A writer waited 30 s for a leader whose disk hung, although another had taken over](writer_waits_for_hanging_disk.md)
+- [A duplicate commits if two writers' paths give an index's function different results (open)](writers_paths_admit_duplicate.md)
 - [pg_xact_status described another transaction](xact_status_of_reused_id.md)
 - [A cut-off coordinator reported a lost commit as committed](xact_status_reports_lost_commit.md)
 - [A zeroed page of the record table removed rows from both copies](zeroed_record_page.md)
