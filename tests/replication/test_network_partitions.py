@@ -2,12 +2,13 @@
 
 import re
 import time
+from contextlib import ExitStack
 
 import psycopg
 import pytest
 
 from harness import wait_until
-from harness.accounts import create_accounts, make_balance_query
+from harness.accounts import create_accounts, make_balance_query, run_in_background
 from harness.explain import explain, find_nodes
 from harness.relay import relay_first_node
 from history.runs import check_recording, record_in_background
@@ -67,6 +68,21 @@ def wait_for_result(cluster, query):
     return wait_until(lambda: cluster.execute(query), ignored_errors=(psycopg.OperationalError,))
 
 
+def check_link_error(error):
+    assert error.sqlstate == "08006", error
+    assert re.search("data[01]", str(error))
+
+
+def try_query_beside_cut_link(cluster):
+    """Returns whether the query succeeds. It may fail only with the error of a cut link."""
+    try:
+        assert cluster.execute(REPARTITIONING_QUERY) == [(LINK_COUNT,)]
+        return True
+    except psycopg.OperationalError as error:
+        check_link_error(error)
+        return False
+
+
 def is_load_parallel(cluster):
     """Returns whether the data nodes parse and route the rows of a load, which is rolled back."""
     notices = []
@@ -102,10 +118,8 @@ def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
     wait_until(lambda: is_load_parallel(cluster), ignored_errors=(psycopg.OperationalError,))
     cluster.execute("TRUNCATE loads")
     # This load has its plan before the cut, however soon the coordinator notices that.
-    with (
-        pytest.raises(psycopg.OperationalError, match="data[01]"),
-        cluster.connect().cursor().copy("COPY loads FROM STDIN") as copy,
-    ):
+    with ExitStack() as open_load:
+        copy = open_load.enter_context(cluster.connect().cursor().copy("COPY loads FROM STDIN"))
 
         def has_routed_rows():
             copy.write(LOAD_LINES)
@@ -113,14 +127,18 @@ def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
 
         wait_until(has_routed_rows)
         cut_link(relays["data1"], direction)
-        copy.write(LOAD_LINES)
+        first_query = run_in_background(try_query_beside_cut_link, cluster)
+        with pytest.raises(psycopg.OperationalError) as load_error, open_load.pop_all():
+            copy.write(LOAD_LINES)
+    check_link_error(load_error.value)
+    first_query.result()
 
     # Later ones find no connection, until the coordinator has noticed the cut and loads the rows.
     def try_load():
         try:
             return cluster.execute(ROUTING_LOAD) == []
         except psycopg.OperationalError as error:
-            assert re.search("data[01]", str(error))
+            check_link_error(error)
             assert cluster.execute(LOAD_TOTALS) == [(0, None)]
             return False
 
@@ -128,7 +146,7 @@ def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
     wait_until(try_load)
     expected_totals = [(LOAD_ROW_COUNT, sum(range(LOAD_ROW_COUNT + 1)))]
     assert cluster.execute(LOAD_TOTALS) == expected_totals
-    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
+    wait_until(lambda: try_query_beside_cut_link(cluster))
     cluster.execute(DEPOSIT)
     assert cluster.fetch_value(BALANCE) == 1
     relays["data1"].heal_partition()
