@@ -10,4 +10,5 @@
 
 **Test.** `test_hanging_disk_of_the_standby_closes_the_connection_that_it_blocks` in `tests/standby/test_blocked_sessions.py`.
 
-**Cost.** One thread, which samples the processes once per `mpp.peer_timeout`, also after a promotion. The wait goes on where the kernel refuses `pidfd_getfd`.
+**Cost.** One thread, which samples the processes once per `mpp.peer_timeout`, also after a promotion. The wait goes on where the kernel refuses `pidfd_getfd`
+(`test_hanging_disk_closes_a_connection_without_pidfd_getfd`, an expected failure).

@@ -1,6 +1,9 @@
 """The wait of a client whose session cannot run, because a disk hangs or the server is paused."""
 
+import ctypes
+import errno
 import shutil
+import struct
 import subprocess
 import tempfile
 import threading
@@ -108,3 +111,29 @@ def test_paused_coordinator_closes_its_connections(start_cluster):
     with cluster.coordinator.pause():
         query = run_in_background(connection.execute, "SELECT 1")
         wait_until(query.done, timeout=60)
+
+
+def deny_pidfd_getfd():
+    """Adds a seccomp filter, like a container's, to this thread and the processes it starts."""
+    # Loads the number of the system call, which is 438 on all architectures, and compares it.
+    instructions = [
+        (0x20, 0, 0, 0),
+        (0x15, 0, 1, 438),
+        (0x06, 0, 0, 0x50000 | errno.EPERM),
+        (0x06, 0, 0, 0x7FFF0000),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    # PR_SET_SECCOMP, SECCOMP_MODE_FILTER
+    assert ctypes.CDLL(None).prctl(22, ctypes.c_ulong(2), program) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the session has its socket")
+def test_hanging_disk_closes_a_connection_without_pidfd_getfd(disk, start_cluster):
+    with ThreadPoolExecutor(1, initializer=deny_pidfd_getfd) as executor:
+        cluster = executor.submit(start_cluster, 1, SETTINGS).result()
+    create_notes(cluster, disk)
+    writer = cluster.connect()
+    with disk.block_writes():
+        write = run_in_background(writer.execute, "INSERT INTO notes VALUES (1)")
+        wait_until(write.done, timeout=70)
