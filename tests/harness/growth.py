@@ -37,6 +37,8 @@ def kill_drained_node(hosts: Hosts, node: Node) -> None:
     node.kill()
     query = f"SELECT 1 FROM mpp.nodes WHERE name = '{node.name}' AND state = 'down'"
     wait_until(lambda: hosts.execute(query))
+    # The record needs a later answer of the standby, which each query of a table awaits.
+    hosts.execute("SELECT FROM pg_database")
     hosts.execute("SELECT mpp.refresh_shard_views()")
     hosts.wait_for_replay()
 

@@ -354,6 +354,7 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     // A standby confirms no read before its WAL has been compared with this server's.
     link_.set_partner(make_partner_connection_string(state.role),
                       has_compared_wal_ ? state.standby_name : "", state.own_name);
+    set_standby_attachment(must_commits_wait(state.role));
     set_standby_requirement(must_commits_wait(state.role));
     if (state.role != CoordinatorRole::kPromoting) return;
     std::filesystem::remove(kAttachedFileName);

@@ -11,6 +11,7 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "common/thread.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/shared_status.h"
 
@@ -111,12 +112,13 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
   for (bool is_first_round = true; !is_stopping_; is_first_round = false) {
     const uint64_t round_number =
         begin_confirmation_round(is_first_round ? std::chrono::milliseconds(0) : kPollInterval);
+    const auto request_time = std::chrono::steady_clock::now();
     PartnerStatus status = fetch_status(connection.get());
     logged_failure_.clear();
     const MutexLock lock(mutex_);
     if (connection_string != connection_string_) return;
     if (status.state.role == CoordinatorRole::kStandby && status.state.own_name == standby_name_) {
-      confirm_round(round_number);
+      if (record_standby_answer(status.stream_token, request_time)) confirm_round(round_number);
     } else if (status.state.role < CoordinatorRole::kStandby &&
                status.state.standby_name == own_name_ &&
                status.history_state == HistoryState::kConfirmed) {

@@ -23,16 +23,27 @@ void DrainedNodeRecord::run_step() {
   std::set<NodeIndex> running_nodes;
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
-    const NodeState state = get_node_status(index).get_state();
-    if (nodes[index].is_drained && (state == NodeState::kUp || (state == NodeState::kConnecting &&
-                                                                stored_nodes_->contains(index))))
+    const NodeStatus& status = get_node_status(index);
+    const NodeState state = status.get_state();
+    // A promoted standby may have put the node into use before it went down.
+    const bool has_stopped =
+        state != NodeState::kConnecting && is_history_current_at(status.get_disconnection_time());
+    if (nodes[index].is_drained &&
+        (state == NodeState::kUp || (stored_nodes_->contains(index) && !has_stopped)))
       running_nodes.insert(index);
   }
   store_nodes(std::move(running_nodes));
 }
 
 void DrainedNodeRecord::clear_nodes() {
-  if (stored_nodes_ && get_history_state() == HistoryState::kConfirmed) store_nodes({});
+  if (!stored_nodes_ || get_history_state() != HistoryState::kConfirmed) return;
+  std::set<NodeIndex> nodes = *stored_nodes_;
+  std::erase_if(nodes, [](NodeIndex index) {
+    const NodeStatus& status = get_node_status(index);
+    return status.get_state() == NodeState::kUp ||
+           is_history_current_at(status.get_disconnection_time());
+  });
+  store_nodes(std::move(nodes));
 }
 
 void DrainedNodeRecord::store_nodes(std::set<NodeIndex> nodes) {

@@ -7,6 +7,7 @@
 
 #include "common/backup_and_standby.h"
 #include "common/log.h"
+#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
@@ -16,6 +17,9 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kReleasedReconnectDelay{500};
+constexpr char kRestartWaitReason[] =
+    "it has restarted while most data nodes are down, so the coordinator waits for its standby or "
+    "for all data nodes; if they are lost, run \"mppctl start --force\"";
 
 // Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
 // vote, come back with an old disk and pass the handshake before the vote is counted.
@@ -49,6 +53,10 @@ std::set<NodeIndex> list_position_nodes() {
   return nodes;
 }
 
+bool has_active_quorum() {
+  return !are_most_nodes_down() || get_control_state().is_minority_accepted;
+}
+
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
     return shard.replicas.size() == 1 && shard.get_leader_node() == node_index &&
@@ -77,6 +85,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history, bool
                    nodes_[index].has_timed_out = mesh_.has_timed_out(index);
                    nodes_[index].outdated_disk_id = 0;
                    nodes_[index].deferred_activation.reset();
+                   nodes_[index].answer_time.reset();
                    if (!nodes_[index].is_released) set_node_state(index, NodeState::kDown, reason);
                    router_.announce_node_loss(index);
                  },
@@ -164,6 +173,7 @@ void NodeSupervisor::schedule_heartbeat() {
   heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
   heartbeat_timer_.async_wait([this](const asio::error_code& error) {
     if (error) return;
+    if (has_active_quorum()) accept_restarted_standby();
     run_deferred_activations();
     hang_watchdog_.run_tick(kDispatcherHeartbeatInterval);
     schedule_heartbeat();
@@ -176,14 +186,35 @@ void NodeSupervisor::start_handshake(NodeIndex node_index) {
   send_handshake_request(node_index, GetNodeState{});
 }
 
+// The standby may have replaced this coordinator, and a restarted node may have a disk from before
+// that. Once activated, it would count as a node that has kept running.
+bool NodeSupervisor::may_activate_node(NodeIndex node_index) const {
+  const Node& node = nodes_[node_index];
+  if (!node.has_restarted || has_active_quorum() ||
+      (node.answer_time && is_history_current_at(*node.answer_time)))
+    return true;
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    const bool is_stopped = nodes[index].is_drained &&
+                            is_history_current_at(get_node_status(index).get_disconnection_time());
+    if (!nodes_[index].answer_time && !is_stopped) return false;
+  }
+  return true;
+}
+
 // A node that an old disk had activated would lack the epochs of the current disk, and reject it.
 void NodeSupervisor::activate_node(NodeIndex node_index, bool is_disk_outdated) {
   if (get_history_state() != HistoryState::kConfirmed) {
     nodes_[node_index].deferred_activation = is_disk_outdated;
     return;
   }
+  if (!may_activate_node(node_index)) {
+    nodes_[node_index].deferred_activation = is_disk_outdated;
+    return get_node_status(node_index).set_state(NodeState::kConnecting, kRestartWaitReason);
+  }
   if (NodeStatus& status = get_node_status(node_index);
-      status.get_last_error().starts_with(kDiskCheckWaitPrefix)) {
+      status.get_last_error().starts_with(kDiskCheckWaitPrefix) ||
+      status.get_last_error() == kRestartWaitReason) {
     status.set_state(NodeState::kConnecting, "it waited for the other data nodes");
   }
   uint64_t& min_vote_number = nodes_[node_index].min_vote_number;
@@ -313,6 +344,8 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   node.has_accepted_disk |= !mismatch;
   node.has_accepted_without_restart |= !mismatch && state.was_activated;
   node.has_answered |= !mismatch || mismatch->is_node_outdated;
+  node.has_restarted = !state.was_activated;
+  if (!mismatch || mismatch->is_node_outdated) node.answer_time = std::chrono::steady_clock::now();
   // A new coordinator beside the nodes of a cluster may be that cluster's, without its volume.
   if (mismatch && history_.epochs.size() == 1 &&
       std::ranges::none_of(nodes_, &Node::has_accepted_disk)) {

@@ -77,6 +77,10 @@ class NodeSupervisor {
     bool has_accepted_disk = false;
     // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
     bool has_accepted_without_restart = false;
+    // When the node presented its own disk or an empty one, on its current connection.
+    std::optional<std::chrono::steady_clock::time_point> answer_time;
+    // Whether no coordinator had then activated it since its start.
+    bool has_restarted = false;
     // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.
@@ -90,6 +94,7 @@ class NodeSupervisor {
 
   void schedule_heartbeat();
   void start_handshake(NodeIndex node_index);
+  [[nodiscard]] bool may_activate_node(NodeIndex node_index) const;
   void activate_node(NodeIndex node_index, bool is_disk_outdated);
   [[nodiscard]] ActivationReplies count_replies(const std::set<NodeIndex>& listed_nodes,
                                                 bool Node::* has_accepted) const;

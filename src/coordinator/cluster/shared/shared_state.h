@@ -44,6 +44,9 @@ class NodeStatus {
   }
   // Since the node left kUp, or since the server started.
   [[nodiscard]] std::chrono::steady_clock::duration get_downtime() const;
+  [[nodiscard]] std::chrono::steady_clock::time_point get_disconnection_time() const {
+    return down_since_;
+  }
   [[nodiscard]] std::string get_last_error() const;
 
   std::atomic<uint64_t> incarnation = 0;

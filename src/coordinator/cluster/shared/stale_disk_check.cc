@@ -22,6 +22,13 @@ struct HistoryCheck {
   // Null-terminated, and constant once the state is kOutdated.
   std::array<char, 320> rejection{};
   std::atomic<uint64_t> objected_wal_position = UINT64_MAX;
+  // Unlike is_standby_required(), any thread may read this.
+  std::atomic<bool> is_standby_attached = false;
+  // The standby's stream token in its last answer, and the accepted one; 0 before the first answer.
+  std::atomic<uint64_t> last_standby_token = 0;
+  std::atomic<uint64_t> accepted_standby_token = 0;
+  // Of the last request that the accepted run has answered.
+  std::atomic<std::chrono::steady_clock::time_point> standby_request_time;
   // By node index.
   std::array<std::atomic<bool>, kMaxNodeCount> is_awaited{};
 };
@@ -76,6 +83,25 @@ void record_objection(uint64_t wal_position) { check->objected_wal_position = wa
 
 bool has_recorded_objection(uint64_t wal_position) {
   return check->objected_wal_position == wal_position;
+}
+
+void set_standby_attachment(bool is_attached) { check->is_standby_attached = is_attached; }
+
+bool record_standby_answer(uint64_t stream_token,
+                           std::chrono::steady_clock::time_point request_time) {
+  check->last_standby_token = stream_token;
+  if (check->accepted_standby_token == 0 || !check->is_standby_attached) accept_restarted_standby();
+  if (check->accepted_standby_token != stream_token) return false;
+  check->standby_request_time = request_time;
+  return true;
+}
+
+void accept_restarted_standby() {
+  check->accepted_standby_token = check->last_standby_token.load();
+}
+
+bool is_history_current_at(std::chrono::steady_clock::time_point time) {
+  return !check->is_standby_attached || check->standby_request_time.load() >= time;
 }
 
 void set_awaited_nodes(const std::set<NodeIndex>& nodes) {

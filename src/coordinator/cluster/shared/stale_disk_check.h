@@ -3,6 +3,7 @@
 // Whether this coordinator's disk is known to have every acknowledged commit. A server that has
 // started cannot tell that by itself, because its disk may be an old copy. README.md has the rules.
 
+#include <chrono>
 #include <set>
 #include <string>
 #include <string_view>
@@ -30,6 +31,17 @@ std::string_view get_history_rejection();
 // For a standby's elections: whether a node has objected to its disk at that replayed position.
 void record_objection(uint64_t wal_position);
 bool has_recorded_objection(uint64_t wal_position);
+// A confirmation lapses if the standby replaces this coordinator. These tell whether it may have.
+// The succession worker sets whether commits wait for the standby.
+void set_standby_attachment(bool is_attached);
+// Records an answer of the standby's run `stream_token` to a request from `request_time`. Returns
+// false if the standby has restarted, perhaps with an old disk, and is not accepted yet.
+bool record_standby_answer(uint64_t stream_token,
+                           std::chrono::steady_clock::time_point request_time);
+// Call it while enough data nodes follow this coordinator.
+void accept_restarted_standby();
+// Returns whether no standby can have replaced this coordinator before `time`.
+bool is_history_current_at(std::chrono::steady_clock::time_point time);
 // Publishes the nodes whose answers the confirmation lacks.
 void set_awaited_nodes(const std::set<NodeIndex>& nodes);
 // Returns the names of the first few of them.

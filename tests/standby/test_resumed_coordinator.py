@@ -1,0 +1,135 @@
+"""A paused coordinator has missed a promotion, and then meets rolled-back servers."""
+
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import create_accounts, make_balance_query
+from harness.cluster import run_mppctl
+from harness.growth import start_nodes
+from harness.manual_hosts import ManualHosts
+
+
+def copy_disks(nodes):
+    with ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(node.pause())
+        return [node.copy_disk() for node in nodes]
+
+
+def restore_disks(hosts, nodes, disks):
+    for node, disk in zip(nodes, disks, strict=True):
+        node.restore_disk(disk)
+    start_nodes(hosts, nodes, has_config_file=False)
+
+
+def wait_for_voters(hosts, voter_count):
+    wait_until(lambda: hosts.execute("TABLE mpp.standby") == [("attached", voter_count)])
+
+
+def wait_for_reconnection(hosts, server, nodes, log_offset):
+    """Waits until the resumed `server` has activated `nodes`, or has deferred that."""
+    query = "SELECT name FROM mpp.nodes WHERE last_error LIKE 'it has restarted%'"
+
+    def has_reconnected(node):
+        is_up = f'"{node.name}" is up' in server.read_log()[log_offset:]
+        return is_up or (node.name,) in hosts.execute(query, server)
+
+    wait_until(lambda: all(map(has_reconnected, nodes)), ignored_errors=(psycopg.Error,))
+
+
+def assert_queries_fail(hosts, server):
+    for query in (make_balance_query(), "SELECT FROM pg_database", make_balance_query()):
+        with pytest.raises(psycopg.OperationalError):
+            hosts.execute(query, server)
+
+
+def test_rolled_back_standby_confirms_no_replaced_coordinator(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.wait_for_replay()
+        replaced = hosts.coordinator
+        rolled_back_nodes = [hosts.standby, *hosts.data_nodes[:2]]
+        with replaced.pause():
+            disks = copy_disks(rolled_back_nodes)
+            hosts.promote("--timeout=60")
+            hosts.fetch_balance()
+            hosts.execute("UPDATE accounts SET balance = 7")
+            for node in (hosts.coordinator, *hosts.data_nodes):
+                node.kill()
+            restore_disks(hosts, rolled_back_nodes, disks)
+            log_offset = len(replaced.read_log())
+        wait_for_reconnection(hosts, replaced, hosts.data_nodes[:2], log_offset)
+        assert_queries_fail(hosts, replaced)
+
+
+def test_replaced_coordinator_awaits_a_returned_node_after_its_restart(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=4, has_mirrors=True) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        *voters, informed_node = hosts.data_nodes
+        hosts.run("stop", informed_node)
+        wait_for_voters(hosts, 3)
+        replaced = hosts.coordinator
+        with replaced.pause():
+            disks = copy_disks(voters)
+            hosts.promote("--timeout=60")
+            hosts.run("start", informed_node)
+            hosts.fetch_balance()
+            hosts.execute("UPDATE accounts SET balance = 7")
+            for node in (hosts.coordinator, *hosts.data_nodes):
+                node.kill()
+            restore_disks(hosts, voters, disks)
+            log_offset = len(replaced.read_log())
+        wait_for_reconnection(hosts, replaced, voters, log_offset)
+        replaced.kill()
+        hosts.run("detach-standby", replaced, "--timeout=15", check=False)
+        assert_queries_fail(hosts, replaced)
+
+
+def test_replaced_coordinator_awaits_a_drained_node_that_was_running(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.set_data_nodes(2, drained_index=1)
+        hosts.run("resize", hosts.coordinator)
+        wait_for_voters(hosts, 1)
+        replaced, voters = hosts.coordinator, hosts.data_nodes[:1]
+        with replaced.pause():
+            disks = copy_disks(voters)
+            hosts.promote("--timeout=60")
+            hosts.set_data_nodes(2)
+            hosts.run("resize", hosts.coordinator)
+            hosts.execute("UPDATE accounts SET balance = 7")
+            for node in (hosts.coordinator, hosts.data_nodes[1]):
+                node.kill()
+            restore_disks(hosts, voters, disks)
+            log_offset = len(replaced.read_log())
+        wait_for_reconnection(hosts, replaced, voters, log_offset)
+        run_mppctl("detach-standby", *hosts.get_layout(replaced)[:2], "--timeout=8", check=False)
+        assert_queries_fail(hosts, replaced)
+
+
+@pytest.mark.parametrize("is_standby_restarted", [False, True])
+def test_coordinator_continues_with_restarted_nodes_beside_a_lost_one(
+    tmp_path, is_standby_restarted
+):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        for node in hosts.data_nodes:
+            node.kill()
+        wait_until(lambda: hosts.execute("SELECT bool_and(state = 'down') FROM mpp.nodes")[0][0])
+        log_offset = len(hosts.coordinator.read_log())
+        if is_standby_restarted:
+            hosts.standby.kill()
+            start_nodes(hosts, [hosts.standby])
+        start_nodes(hosts, hosts.data_nodes[:2])
+        if is_standby_restarted:
+            wait_for_reconnection(hosts, hosts.coordinator, hosts.data_nodes[:2], log_offset)
+            hosts.run("start", hosts.coordinator, "--force", "--timeout=3", check=False)
+        query = "INSERT INTO notes VALUES (1) RETURNING id"
+        wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.OperationalError,))
