@@ -21,13 +21,15 @@ namespace {
 constexpr size_t kMaxTotalBufferBytes = size_t{4} << 20;
 constinit std::atomic<size_t> total_buffer_bytes = 0;
 
+// PostgreSQL's base backups skip files with this prefix.
+std::string make_file_name_prefix() { return fmt::format("pgsql_tmp{}.mpp", getpid()); }
+
 class DiskSpillFile final : public SpillFile {
  public:
   DiskSpillFile(const SpillDirectory& directory, size_t buffer_bytes)
       : reservation_(directory), max_buffer_bytes_(buffer_bytes) {
-    // PostgreSQL's base backups skip files with this prefix.
     static std::atomic<uint64_t> next_file_number = 0;
-    path_ = directory.get_path() / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
+    path_ = directory.get_path() / (make_file_name_prefix() + std::to_string(next_file_number++));
   }
   ~DiskSpillFile() override {
     total_buffer_bytes -= buffered_byte_count_;
@@ -139,6 +141,15 @@ class DiskSpillFile final : public SpillFile {
 
 std::unique_ptr<SpillFile> SpillFile::create(const SpillDirectory& directory, size_t buffer_bytes) {
   return std::make_unique<DiskSpillFile>(directory, buffer_bytes);
+}
+
+void remove_process_spill_files(const std::filesystem::path& directory) {
+  const std::string prefix = make_file_name_prefix();
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix)) unlink(entry->path().c_str());
+  }
 }
 
 }  // namespace mpp

@@ -32,4 +32,7 @@ class SpillFile {
   [[nodiscard]] virtual std::string read_bytes_at(size_t index) const = 0;
 };
 
+// For a process that exits without running the destructors.
+void remove_process_spill_files(const std::filesystem::path& directory);
+
 }  // namespace mpp

@@ -75,7 +75,8 @@ class WriteExecution {
   bool is_plan_finished_ = false;
   // The new rows' foreign key values. As in PostgreSQL, no referenced row is locked while the
   // statement can still wait for a key, since that key's writer may need the row.
-  BatchStore references_{kMaxReferenceBytes};
+  // Its queue of triggers is not subject to temp_file_limit either.
+  BatchStore references_{kMaxReferenceBytes, /*has_quota=*/false};
   // For each of those batches, its table and the index of its foreign key.
   std::vector<std::pair<Oid, size_t>> reference_keys_;
 

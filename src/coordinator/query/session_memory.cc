@@ -1,8 +1,10 @@
 #include "coordinator/query/session_memory.h"
 
 #include <cstdint>
+#include <utility>
 
 #include "coordinator/cluster/shared/shared_state.h"
+#include "execution/spill_file.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -18,9 +20,16 @@ MemoryBudget* shared_budget;
 
 }  // namespace
 
-SpillDirectory make_session_spill_directory() {
-  return {kSpillDirectory,
-          temp_file_limit < 0 ? UINT64_MAX : static_cast<uint64_t>(temp_file_limit) << 10};
+SpillDirectory make_session_spill_directory(bool has_quota) {
+  // A FATAL error does not unwind the stack.
+  static bool has_exit_callback = false;
+  if (!std::exchange(has_exit_callback, true)) {
+    call_postgres(
+        [] { on_shmem_exit([](int, Datum) { remove_process_spill_files(kSpillDirectory); }, 0); });
+  }
+  return {kSpillDirectory, !has_quota || temp_file_limit < 0
+                               ? UINT64_MAX
+                               : static_cast<uint64_t>(temp_file_limit) << 10};
 }
 
 MemoryBudget& get_session_memory_budget() {

@@ -4,8 +4,9 @@
 
 namespace mpp {
 
-BatchStore::BatchStore(size_t max_memory_bytes)
+BatchStore::BatchStore(size_t max_memory_bytes, bool has_quota)
     : max_memory_bytes_(max_memory_bytes),
+      has_quota_(has_quota),
       reservation_(std::make_unique<MemoryReservation>(get_session_memory_budget())) {}
 
 void BatchStore::add_batch(const Batch& batch) {
@@ -14,7 +15,7 @@ void BatchStore::add_batch(const Batch& batch) {
                                 batch.columns.size() * sizeof(Vector);
   if (!file_ && (byte_count_ >= max_memory_bytes_ || !reservation_->resize(new_byte_count))) {
     reservation_->resize(byte_count_);
-    file_ = SpillFile::create(make_session_spill_directory());
+    file_ = SpillFile::create(make_session_spill_directory(has_quota_));
   }
   if (file_) {
     file_->write_batch(batch);

@@ -12,7 +12,8 @@ namespace mpp {
 // all sessions share, are in a temporary file.
 class BatchStore {
  public:
-  explicit BatchStore(size_t max_memory_bytes);
+  // `has_quota` subjects the file to temp_file_limit.
+  explicit BatchStore(size_t max_memory_bytes, bool has_quota = true);
 
   void add_batch(const Batch& batch);
   [[nodiscard]] size_t get_batch_count() const { return batch_count_; }
@@ -22,6 +23,7 @@ class BatchStore {
 
  private:
   size_t max_memory_bytes_;
+  bool has_quota_;
   size_t batch_count_ = 0;
   size_t byte_count_ = 0;
   std::vector<Batch> memory_batches_;
