@@ -11,8 +11,10 @@
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
+#include "catalog/partition.h"
 #include "executor/executor.h"
 #include "optimizer/optimizer.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -67,16 +69,24 @@ Effect find_custom_scan_effect(const CustomScan& scan, EffectFinder find_effect)
              : Effect::kAny;
 }
 
+bool is_table_or_partition(Oid relation_oid, Oid table_oid) {
+  return relation_oid == table_oid || call_postgres([&] {
+           return get_rel_relispartition(relation_oid) &&
+                  list_member_oid(get_partition_ancestors(relation_oid), table_oid);
+         });
+}
+
 // A correlated locking subquery runs between the statement's changes, and skips the changed rows.
+// So does any other one of an upsert, whose rows update other rows than themselves.
 bool skips_changed_rows(const LockRowsState& node) {
   const EState& executor = *node.ps.state;
-  if (bms_is_empty(node.ps.plan->extParam) ||
-      call_postgres([&] { return is_scanned_once(executor, node.ps.plan); })) {
-    return false;
-  }
-  foreach_ptr(ExecAuxRowMark, mark, node.lr_arowMarks) {
-    foreach_ptr(ResultRelInfo, table, executor.es_opened_result_relations) {
-      if (table->ri_RelationDesc->rd_id == mark->rowmark->relid) return true;
+  const bool is_correlated = !bms_is_empty(node.ps.plan->extParam) && !call_postgres([&] {
+    return is_scanned_once(executor, node.ps.plan);
+  });
+  foreach_ptr(ResultRelInfo, table, executor.es_opened_result_relations) {
+    if (!is_correlated && table->ri_onConflict == nullptr) continue;
+    foreach_ptr(ExecAuxRowMark, mark, node.lr_arowMarks) {
+      if (is_table_or_partition(mark->rowmark->relid, table->ri_RelationDesc->rd_id)) return true;
     }
   }
   return false;
