@@ -212,6 +212,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The stop of a whole host failed a long cursor, open writers, and writes beside a cut link](host_stop_fails_long_cursor.md)
 - [An idle cluster does not rebuild its views after an accepted data loss](idle_view_stays_invalid_after_loss.md)
 - [A cursor kept the old setting of an immutable function](immutable_function_uses_outdated_setting.md)
+- [Transactions with one snapshot got different REPEATABLE samples across a split](imported_snapshot_sample_spans_split.md)
 - [A parallel extraction by ctid ranges missed and repeated rows across a split](imported_snapshot_walk_spans_split.md)
 - [Counters revealed the rows behind an incremental view](incremental_view_prints_counters.md)
 - [A loader got 42501 for an index's function that used no shadowed name](index_check_refuses_unrelated_token.md)
@@ -274,6 +275,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
 - [Three tests failed now and then](lock_test_races_with_maintenance.md)
 - [A correlated locking subquery returned rows that its statement had changed](locking_subquery_misses_own_changes.md)
+- [An upsert's locking subquery returned rows that the upsert had updated](locking_subquery_of_upsert.md)
 - [One unrepairable file kept all tables of its shard at one copy](lost_file_blocks_copies.md)
 - [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
 - [The shards of a node that counted as lost before its removal were never copied](lost_node_stays_a_target.md)
@@ -411,6 +413,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
 - [recover-shard advised a command that it then refused](recovery_advises_refused_command.md)
 - [recover-shard lost more than it had announced](recovery_loses_more_than_announced.md)
+- [A write with a foreign key failed with 53400 under temp_file_limit](reference_spill_exceeds_file_limit.md)
 - [A role could make another role's UNLOGGED table logged](references_privilege_makes_table_logged.md)
 - [`COPY` and `REFRESH` fail with 40001 after they wait for a rewrite](refresh_fails_waiting_statement.md)
 - [A build waited for the readers of the source table](refresh_waits_for_table_reader.md)
@@ -470,6 +473,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
 - [A restore leaves a plain materialized view that misses later writes](restored_view_is_stale.md)
 - [Results from before an accepted loss were used after it](results_outlive_accepted_loss.md)
+- [A replaced coordinator resumed beside rolled-back servers, and served without its successor's commits](resumed_coordinator_activates_old_disks.md)
 - [A returning node could not supply a file beside a lost one](returning_node_beside_lost_file.md)
 - [DROP DATABASE emptied the tables of another database](reused_storage_id.md)
 - [An older snapshot sees a table that has become a heap table as empty](rewrite_to_heap_hides_rows.md)
@@ -506,6 +510,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A smart shutdown refused all clients without a failover](smart_shutdown_blocks_failover.md)
 - [Many snapshots made the cleanup stall the data nodes](snapshots_stall_cleanup.md)
 - [A subquery that the coordinator runs fails when it is planned by itself](source_planning_error.md)
+- [A terminated session left its spill files](spill_file_outlives_session.md)
 - [A sort on the coordinator lost the order of a subquery](spilled_sort_loses_subquery_order.md)
 - [A split lost and duplicated rows of a table whose distribution column was dropped](split_after_dropped_key.md)
 - [A split changed the ctids within a transaction](split_changes_ctid.md)

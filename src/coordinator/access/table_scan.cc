@@ -5,6 +5,7 @@
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/query/executor/batch_store.h"
@@ -291,6 +292,7 @@ bool fetch_next_row(TableScanDesc descriptor, ScanDirection direction, TupleTabl
 // Unless the method chooses blocks, the whole table is one. BERNOULLI decides by a hash of the seed
 // and the ctid.
 bool begin_sampled_block(TableScanDesc descriptor, SampleScanState* state) {
+  if (state->repeatable != nullptr) note_repeatable_sample();
   if (state->tsmroutine->NextSampleBlock != nullptr) {
     return call_cpp([&] { return get_scan(descriptor).begin_chosen_block(*state); });
   }

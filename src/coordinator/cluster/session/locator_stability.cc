@@ -60,6 +60,11 @@ void check_shared_snapshot(const ShardMap& map) {
               "Export a new snapshot, and repeat all reads by ctid.");
 }
 
+bool is_snapshot_shared() {
+  return importing_transaction_id == MyProc->vxid.lxid ||
+         (IsolationUsesXactSnapshot() && XactHasExportedSnapshots());
+}
+
 bool shares_ctids() { return ctid_sharing_transaction_id == MyProc->vxid.lxid; }
 
 }  // namespace
@@ -95,9 +100,11 @@ void note_query_start(absl::FunctionRef<bool()> selects_ctid) {
   std::atomic<FirstShardCount>& first = first_shard_counts[MyProcNumber];
   if (first.load().transaction_id != transaction_id)
     first = {transaction_id, get_shared_state().shard_count};
-  const bool is_snapshot_shared = importing_transaction_id == transaction_id ||
-                                  (IsolationUsesXactSnapshot() && XactHasExportedSnapshots());
-  if (is_snapshot_shared && selects_ctid()) ctid_sharing_transaction_id = transaction_id;
+  if (is_snapshot_shared() && selects_ctid()) ctid_sharing_transaction_id = transaction_id;
+}
+
+void note_repeatable_sample() {
+  if (is_snapshot_shared()) ctid_sharing_transaction_id = MyProc->vxid.lxid;
 }
 
 // PostgreSQL imports the snapshot only if its transaction still runs afterwards. The creation of a

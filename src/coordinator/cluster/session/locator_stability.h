@@ -25,6 +25,8 @@ void check_locator_shard(StorageId storage_id, ShardId shard_id);
 
 // Called before each query. `selects_ctid` returns whether it names a distributed table's ctid.
 void note_query_start(absl::FunctionRef<bool()> selects_ctid);
+// Called before a REPEATABLE sample, which depends on the locators as a selected ctid does.
+void note_repeatable_sample();
 // Called before SET TRANSACTION SNAPSHOT. Does not throw.
 void adopt_exporter_shards(const char* snapshot_id);
 

@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/reader_restrictions.h"
@@ -140,6 +141,7 @@ Expression Binder::bind_sample_filter(TableSampleClause* sample, ColumnId locato
   if (seed != nullptr && seed->constisnull) {
     throw Error("2202G", "TABLESAMPLE REPEATABLE parameter cannot be null");
   }
+  if (seed != nullptr) note_repeatable_sample();
   const double percent = DatumGetFloat4(percentage->constvalue);
   if (!(percent >= 0 && percent <= 100)) {
     throw Error("2202H", "sample percentage must be between 0 and 100");
