@@ -122,7 +122,7 @@ def test_paused_node(cluster):
     with cluster.data_nodes[0].pause():
         check_reads(cluster)
         # On an overloaded machine, the node may have been avoided as slow before its pause.
-        assert "data0" in get_avoidance_reasons(cluster)
+        assert get_avoidance_reasons(cluster)["data0"] in {"silent", "slow network", "stalled"}
         wait_until(lambda: get_avoidance_reasons(cluster)["data0"] == "silent")
         assert set(list_copy_counts(cluster)) == {2}
 
