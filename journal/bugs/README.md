@@ -389,6 +389,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
 - [A standby of 0.3.0 was promoted under cluster version 7, and nothing served](previous_standby_is_promoted.md)
 - [ADD PRIMARY KEY reported a NULL before a duplicate](primary_key_error_order.md)
+- [An overload in the writer's private schema made its writes fail](private_overload_refuses_writes.md)
 - [A program that waits for all its children never ended](program_watchdog.md)
 - [A promoted standby could not start with a changed configuration](promoted_standby_rejects_settings.md)
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)

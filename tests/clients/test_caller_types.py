@@ -107,10 +107,7 @@ def test_index_check_reveals_no_value_in_the_error_of_a_cached_type(cluster):
                 SELECT {function}('(x)'); {change}""")
             error = capture_outcome(session, f"INSERT INTO {table} VALUES ('(x)')").error
             # The type fails for every value but '(x)'.
-            if change == "SELECT":
-                assert "may use type text" in str(error) and "hidden" not in str(error)
-            else:
-                assert error is None, (definition, table)
+            assert error is None, (definition, table, change)
             session.execute("ROLLBACK")
 
 

@@ -87,6 +87,9 @@ def assert_isolation(writer, definitions, first_literal="'first'", new_literal="
     writer.execute(f"""
         BEGIN; INSERT INTO users VALUES ({first_literal}); {definitions};
         DISCARD PLANS; {statement}; COMMIT""")
+    # Those of the writer's private schema are never refused.
+    assert capture_outcome(writer, statement).sqlstate == "23505"
+    writer.execute(f"GRANT USAGE ON SCHEMA {writer.info.user} TO PUBLIC")
     assert_refusal(capture_outcome(writer, statement))
 
 

@@ -25,6 +25,7 @@ extern "C" {
 #include "funcapi.h"
 #include "parser/parser.h"
 #include "storage/lmgr.h"
+#include "utils/acl.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
@@ -328,9 +329,16 @@ class LookupCollector {
 void check_path_independence(Relation index) {
   NameLookups lookups = LookupCollector().collect_lookups(index);
   if (lookups.names.empty() && lookups.opaque_function_oid == InvalidOid) return;
-  lookups.role_oids.insert(GetUserId());
+  // Other roles have written no row with the objects of this role's private schemas, and the worker
+  // has verified the keys of its own rows. That holds neither for an owner nor for a function's
+  // role.
+  const Oid writer_oid = GetUserId();
+  const bool is_only_writer = lookups.role_oids.insert(writer_oid).second && !call_postgres([&] {
+                                return has_privs_of_role(writer_oid, index->rd_rel->relowner);
+                              });
   for (const Oid role_oid : lookups.role_oids) {
-    for (const auto& [name, object] : find_shadowing_objects(role_oid, lookups.type_schema_oids)) {
+    for (const auto& [name, object] : find_shadowing_objects(
+             role_oid, lookups.type_schema_oids, is_only_writer && role_oid == writer_oid)) {
       const auto use = lookups.names.find(name);
       if (use != lookups.names.end()) report_dependence(index, use->second, object);
       if (lookups.opaque_function_oid != InvalidOid)

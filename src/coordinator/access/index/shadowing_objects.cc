@@ -11,7 +11,7 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/pg_cast.h"
 #include "catalog/pg_collation.h"
-#include "catalog/pg_namespace_d.h"
+#include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_ts_config.h"
@@ -38,6 +38,14 @@ std::vector<Oid> list_path_schemas(Oid role_oid) {
   for (int count = 0; count = fetch_schemas(), count != std::ssize(oids);) oids.resize(count);
   SetUserIdAndSecContext(previous_role_oid, security_flags);
   return oids;
+}
+
+bool is_private_schema(Oid schema_oid, Oid role_oid) {
+  return call_postgres([&] {
+    HeapTuple row = SearchSysCacheCopy1(NAMESPACEOID, ObjectIdGetDatum(schema_oid));
+    return row != nullptr && get_form<FormData_pg_namespace>(row).nspowner == role_oid &&
+           heap_attisnull(row, Anum_pg_namespace_nspacl, nullptr);
+  });
 }
 
 // The objects of one catalog.
@@ -153,8 +161,11 @@ void add_callable_objects(std::span<const Oid> schema_oids, ShadowingObjects& re
 
 }  // namespace
 
-ShadowingObjects find_shadowing_objects(Oid role_oid, const std::set<Oid>& other_schema_oids) {
+ShadowingObjects find_shadowing_objects(Oid role_oid, const std::set<Oid>& other_schema_oids,
+                                        bool omits_private_schemas) {
   std::vector<Oid> schema_oids = list_path_schemas(role_oid);
+  if (omits_private_schemas)
+    std::erase_if(schema_oids, [&](Oid oid) { return is_private_schema(oid, role_oid); });
   schema_oids.insert(schema_oids.end(), other_schema_oids.begin(), other_schema_oids.end());
   ShadowingObjects result;
   if (schema_oids.size() == 1) return result;
