@@ -276,7 +276,7 @@ def test_rows_that_a_sibling_from_an_unsplit_disk_has_updated_occur_once(start_c
     query = f"SELECT shard FROM mpp.shards WHERE node = '{node.name}' AND byte_count > 0"
     shard_ids = {shard_id for (shard_id,) in cluster.execute(query)} - {-1}
     if all(shard_id & ~1 in shard_ids for shard_id in shard_ids):
-        pytest.skip("the rebalance has moved no such part away from its sibling")
+        pytest.xfail("the rebalance has moved no such part away from its sibling")
     cluster.execute("UPDATE notes SET id = id")
     cluster.execute("DELETE FROM facts WHERE amount = 0")
     return_with_old_disk(cluster, node, disks[1])
@@ -305,7 +305,7 @@ def test_force_loses_no_row_of_a_database_without_connections(start_cluster):
     resize_and_upgrade(cluster)
     cluster.execute("ALTER DATABASE archive ALLOW_CONNECTIONS false")
     return_with_unsplit_disk(cluster, disks)
-    run_command(cluster, "recover-shard", "--accept-data-loss", "--force")
+    assert run_command(cluster, "recover-shard", "--accept-data-loss", "--force").returncode == 1
     cluster.execute("ALTER DATABASE archive ALLOW_CONNECTIONS true")
     accept_data_loss(cluster)
     with cluster.connect(dbname="archive") as archive:
