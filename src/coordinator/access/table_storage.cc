@@ -86,8 +86,7 @@ bool are_all_replicas_connected() {
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   for (NodeIndex index = 0; index < get_node_count(); ++index) {
     if (has_listed_replica(*map, index) &&
-        (!is_node_up(index) ||
-         get_read_routing().nodes[index].avoidance_reason == AvoidanceReason::kPartitioned))
+        (!is_node_up(index) || get_read_routing().nodes[index].is_cut_off))
       return false;
   }
   return true;

@@ -101,6 +101,17 @@ std::shared_ptr<const ShardMap> lock_leaders(const QueryPlan& plan) {
   }
 }
 
+// The controller moves a leadership only from a node that is avoided as partitioned, and not to a
+// node that it has evicted as slow.
+bool keeps_cut_off_leader(const Shard& shard) {
+  if (shard.replicas.empty() || !is_node_cut_off(shard.get_leader_node())) return false;
+  const auto& nodes = get_read_routing().nodes;
+  return nodes[shard.get_leader_node()].avoidance_reason != AvoidanceReason::kPartitioned ||
+         std::ranges::all_of(shard.replicas, [&](ReplicaLocation replica) {
+           return nodes[replica.node_index].avoidance_reason != AvoidanceReason::kNone;
+         });
+}
+
 }  // namespace
 
 void assign_plan_to_replicas(QueryPlan& plan) {
@@ -133,6 +144,7 @@ bool are_shards_disconnected() {
   };
   const std::shared_ptr<const ShardMap> map = get_shard_map();
   return std::ranges::any_of(map->shards, [&](const Shard& shard) {
+    if (keeps_cut_off_leader(shard)) return true;
     return std::ranges::any_of(shard.replicas, is_node_cut_off, &ReplicaLocation::node_index) &&
            std::ranges::none_of(shard.replicas, is_connected, &ReplicaLocation::node_index);
   });

@@ -14,7 +14,8 @@ void assign_plan_to_leaders(QueryPlan& plan);
 
 // Returns whether the data node is the avoided end of a cut link.
 bool is_node_cut_off(NodeIndex node_index);
-// Returns whether no data nodes that all reach each other are known to have every shard.
+// Returns whether no data nodes that all reach each other are known to have every shard, or a
+// shard's leader is cut off and cannot be replaced.
 bool are_shards_disconnected();
 // Returns whether that holds, and the plan sends rows from data nodes to data nodes. Its nodes are
 // not assigned yet.
