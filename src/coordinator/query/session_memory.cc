@@ -1,7 +1,6 @@
 #include "coordinator/query/session_memory.h"
 
 #include <cstdint>
-#include <utility>
 
 #include "coordinator/cluster/shared/shared_state.h"
 #include "execution/spill_file.h"
@@ -18,15 +17,16 @@ namespace {
 
 MemoryBudget* shared_budget;
 
+// A FATAL error does not unwind the stack, so some reservations and files are never released.
+// Whatever spills has used the budget before.
+void release_session_resources(int /*exit_code*/, Datum /*argument*/) {
+  get_session_memory_budget().detach_parent();
+  remove_process_spill_files(kSpillDirectory);
+}
+
 }  // namespace
 
 SpillDirectory make_session_spill_directory(bool has_quota) {
-  // A FATAL error does not unwind the stack.
-  static bool has_exit_callback = false;
-  if (!std::exchange(has_exit_callback, true)) {
-    call_postgres(
-        [] { on_shmem_exit([](int, Datum) { remove_process_spill_files(kSpillDirectory); }, 0); });
-  }
   return {kSpillDirectory, !has_quota || temp_file_limit < 0
                                ? UINT64_MAX
                                : static_cast<uint64_t>(temp_file_limit) << 10};
@@ -34,9 +34,7 @@ SpillDirectory make_session_spill_directory(bool has_quota) {
 
 MemoryBudget& get_session_memory_budget() {
   static MemoryBudget* const budget = [] {
-    // A FATAL error does not unwind the stack, so some reservations are never released.
-    call_postgres(
-        [] { on_shmem_exit([](int, Datum) { get_session_memory_budget().detach_parent(); }, 0); });
+    call_postgres([] { on_shmem_exit(release_session_resources, 0); });
     return new MemoryBudget(SIZE_MAX, shared_budget);
   }();
   return *budget;
