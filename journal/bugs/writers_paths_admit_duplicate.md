@@ -3,7 +3,7 @@
 - **Found by:** The independent test of the fix of [third_role_overload_admits_duplicate](third_role_overload_admits_duplicate.md).
 - **Symptom:** The function of a replicated table's unique index has no `SET search_path`. One session writes a row with an overload in its path. A session
   without that schema, even the owner's, then commits a row with that row's original key. PostgreSQL raises 23505 until the next `REINDEX`. Release 0.3.0 has this bug.
-  So can the first session's role, if the overload is in [its private schema](private_overload_refuses_writes.md), and it wrote that row with `SELECT` or under 0.3.0 but may not read the table now.
+  So can a role without `SELECT` if the overload is in [its personal schema](private_overload_refuses_writes.md); that part is new in 0.3.1.
 - **Cause:** No key is stored, so each writer computes the existing keys again.
 - **Not built:** Storing the keys, which needs a conversion of existing tables. Refusing every writer if any schema has an overload, with which any role could stop the table's writers.
 - **Workaround:** `ALTER FUNCTION ... SET search_path`.

@@ -90,8 +90,7 @@ def test_shadowing_objects_receive_no_hidden_value(cluster, constraint, has_poli
             CREATE POLICY own_rows ON users USING (email <> 'hidden')""")
     session, notices = connect_loader(cluster)
     session.execute(f"SET search_path = {schema}, pg_catalog, public")
-    # Only `tools` is the loader's private schema.
-    assert insert_users(session, "early").sqlstate == (None if schema == "tools" else "42501")
+    assert insert_users(session, "new").sqlstate == "42501"
     # A transaction checks search_path once, so the worker runs beside the renamed schema.
     with cluster.connect() as session:
         session.add_notice_handler(lambda notice: notices.append(notice.message_primary))

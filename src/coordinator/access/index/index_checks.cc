@@ -349,7 +349,8 @@ class CheckedTable {
   static void check_search_path(Relation index, IndexState& state) {
     if (state.accepted_role_oid == GetUserId() && state.accepted_path == namespace_search_path)
       return;
-    if (state.has_interpreted_comparison || has_name_lookup(index)) check_path_independence(index);
+    if (state.has_interpreted_comparison || has_name_lookup(index))
+      check_path_independence(index, state.has_interpreted_comparison);
     state.accepted_role_oid = GetUserId();
     state.accepted_path = namespace_search_path;
   }

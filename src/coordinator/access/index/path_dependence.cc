@@ -326,16 +326,15 @@ class LookupCollector {
 
 }  // namespace
 
-void check_path_independence(Relation index) {
+void check_path_independence(Relation index, bool has_interpreted_comparison) {
   NameLookups lookups = LookupCollector().collect_lookups(index);
   if (lookups.names.empty() && lookups.opaque_function_oid == InvalidOid) return;
-  // Other roles have written no row with the objects of this role's private schemas, and the worker
-  // has verified the keys of its own rows. That holds neither for an owner nor for a function's
-  // role.
+  // Another role has this role's private schema in its path only on purpose, and the worker has
+  // verified the keys of its own rows. That holds for no owner, function's role or comparison.
   const Oid writer_oid = GetUserId();
-  const bool is_only_writer = lookups.role_oids.insert(writer_oid).second && !call_postgres([&] {
-                                return has_privs_of_role(writer_oid, index->rd_rel->relowner);
-                              });
+  const bool is_only_writer =
+      lookups.role_oids.insert(writer_oid).second && !has_interpreted_comparison &&
+      !call_postgres([&] { return has_privs_of_role(writer_oid, index->rd_rel->relowner); });
   for (const Oid role_oid : lookups.role_oids) {
     for (const auto& [name, object] : find_shadowing_objects(
              role_oid, lookups.type_schema_oids, is_only_writer && role_oid == writer_oid)) {

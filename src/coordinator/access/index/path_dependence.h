@@ -12,6 +12,6 @@ namespace mpp {
 // Throws 42501 if the code of `index` may use the name of a shadowing object (shadowing_objects.h)
 // in the current search_path. Reads only the catalog, so a refusal reveals nothing about any row.
 // Runs no code of a user.
-void check_path_independence(Relation index);
+void check_path_independence(Relation index, bool has_interpreted_comparison);
 
 }  // namespace mpp

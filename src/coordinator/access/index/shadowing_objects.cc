@@ -40,11 +40,14 @@ std::vector<Oid> list_path_schemas(Oid role_oid) {
   return oids;
 }
 
+// The schema that "$user" denotes for this role, and for no other.
 bool is_private_schema(Oid schema_oid, Oid role_oid) {
   return call_postgres([&] {
     HeapTuple row = SearchSysCacheCopy1(NAMESPACEOID, ObjectIdGetDatum(schema_oid));
     return row != nullptr && get_form<FormData_pg_namespace>(row).nspowner == role_oid &&
-           heap_attisnull(row, Anum_pg_namespace_nspacl, nullptr);
+           heap_attisnull(row, Anum_pg_namespace_nspacl, nullptr) &&
+           std::string_view(NameStr(get_form<FormData_pg_namespace>(row).nspname)) ==
+               GetUserNameFromId(role_oid, false);
   });
 }
 

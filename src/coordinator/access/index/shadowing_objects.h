@@ -22,8 +22,8 @@ using ShadowingObjects = std::map<std::string, ObjectAddress>;
 
 // Searches the schemas that the current search_path gives `role_oid`, other than the temporary one,
 // whose objects no other session uses, and then `other_schema_oids`. Ignores the types of
-// arguments. With `omits_private_schemas`, also omits those that the role owns and has not granted.
-// Throws PostgresError.
+// arguments. With `omits_private_schemas`, also omits the one that has the role's name, if the role
+// owns it and has not granted it. Throws PostgresError.
 ShadowingObjects find_shadowing_objects(Oid role_oid, const std::set<Oid>& other_schema_oids,
                                         bool omits_private_schemas);
 
