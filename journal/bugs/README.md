@@ -111,6 +111,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A copy or view added a partition that its statement lacked](cursor_reads_attached_partition.md)
 - [A cursor misreads a partition that its session has detached](cursor_reads_detached_partition.md)
 - [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
+- [With mirrors, a cut link beside a slow node failed statements and stalled VACUUM](cut_link_beside_slow_node.md)
 - [With two nodes, a cut link stalled the writers once for each shard](cut_link_stalls_each_shard.md)
 - [With `mpp.slow_flush_latency = 0`, a cut link stopped writes until its repair](cut_link_without_slow_node_eviction.md)
 - [Without a spare node, a cut link stopped writes until its repair](cut_link_without_spare_node.md)
@@ -266,6 +267,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [The bounds of a short last block overflowed](last_block_bounds_overflow.md)
 - [The last living replica was removed in favor of a destroyed machine](last_replica_removed.md)
 - [A late probe changed the avoided side of a partition](late_probe_changes_partition_side.md)
+- [A link that only one end reports is not noticed while an end's probes are late (open)](late_probes_hide_cut_link.md)
 - [A sorted LATERAL subquery loses its order](lateral_subquery_loses_order.md)
 - [A node that a shrink was removing could not be started with the edited file](leaving_node_is_not_restarted.md)
 - [A leftover data node stopped a restored cluster](leftover_node_stops_restored_cluster.md)
