@@ -29,6 +29,8 @@ inline constexpr ClusterVersionRange kSupportedVersions = {6, 7};
 inline constexpr uint32_t kOriginStampVersion = 7;
 // From this version on, a check of a disk can ask a data node which further nodes it knows.
 inline constexpr uint32_t kFurtherNodesVersion = 7;
+// From this version on, a coordinator reports which run of its standby it has accepted.
+inline constexpr uint32_t kAcceptedStandbyVersion = 7;
 
 // Throws Error if `source`, which was written under `stored_version`, is too new for `versions`.
 inline void check_stored_version(std::string_view source, uint32_t stored_version,

@@ -64,6 +64,45 @@ def test_rolled_back_standby_confirms_no_replaced_coordinator(tmp_path):
             log_offset = len(replaced.read_log())
         wait_for_reconnection(hosts, replaced, hosts.data_nodes[:2], log_offset)
         assert_queries_fail(hosts, replaced)
+        with pytest.raises(psycopg.OperationalError):
+            hosts.execute("SELECT FROM pg_database", hosts.coordinator)
+
+
+def test_half_of_the_nodes_confirm_no_rolled_back_standby(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2, has_mirrors=True) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.wait_for_replay()
+        replaced, successor = hosts.coordinator, hosts.standby
+        with replaced.pause(), hosts.data_nodes[1].pause():
+            disks = copy_disks([successor])
+            # The first data node breaks the tie, and half of the nodes suffice for a commit.
+            hosts.promote("--timeout=60")
+            update = "UPDATE accounts SET balance = 7 RETURNING 1"
+            wait_until(lambda: hosts.execute(update), ignored_errors=(psycopg.Error,))
+            for node in (successor, hosts.data_nodes[0]):
+                node.kill()
+            restore_disks(hosts, [successor], disks)
+        assert_queries_fail(hosts, replaced)
+
+
+def test_reads_beside_a_restarted_standby_need_most_nodes_or_force(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+        hosts.start()
+        hosts.data_nodes[1].kill()
+        wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+        hosts.standby.kill()
+        start_nodes(hosts, [hosts.standby])
+        query = "SELECT 1 FROM pg_database"
+
+        def fetch_error():
+            with pytest.raises(psycopg.OperationalError) as error:
+                hosts.execute(query)
+            return str(error.value)
+
+        wait_until(lambda: "mppctl start --force" in fetch_error())
+        hosts.run("start", hosts.coordinator, "--force", "--timeout=3", check=False)
+        wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.OperationalError,))
 
 
 def test_replaced_coordinator_awaits_a_returned_node_after_its_restart(tmp_path):

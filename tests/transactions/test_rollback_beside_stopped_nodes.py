@@ -179,9 +179,12 @@ def test_drained_node_that_is_lost_in_the_power_cut_needs_one_forced_start(hosts
     assert hosts.fetch_balance() == 0
 
 
-def test_drained_node_may_stay_down_after_a_shutdown(hosts):
+@pytest.mark.parametrize("is_coordinator_last", [False, True])
+def test_drained_node_may_stay_down_after_a_shutdown(hosts, is_coordinator_last):
     node = shrink_to_first_node(hosts, is_drained=True, is_running=True)
-    for server in (*list_base_servers(hosts), node):
+    servers = [hosts.standby, node, hosts.data_nodes[0]]
+    servers.insert(len(servers) if is_coordinator_last else 0, hosts.coordinator)
+    for server in servers:
         hosts.run("stop", server)
     start_nodes(hosts, list_base_servers(hosts))
     assert hosts.fetch_balance() == 0

@@ -81,6 +81,13 @@ std::string make_partner_connection_string(CoordinatorRole role) {
 
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
+// Such a standby may have a disk from before its promotion. A starting dispatcher needs its flush
+// before it can ask the data nodes.
+bool is_standby_suspect() {
+  return !is_standby_accepted() && is_history_confirmed() &&
+         get_shared_state().dispatcher_process_number >= 0;
+}
+
 // The promotion would end pg_wal_replay_pause(), but its election needs the replay first.
 void resume_replay() {
   if (GetRecoveryPauseState() != RECOVERY_NOT_PAUSED && !is_replay_blocked())
@@ -128,8 +135,10 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
       observation.is_replica_current = monitor_.is_replica_current() && is_history_confirmed();
       // Only a unanimous vote could win a record without the nodes' incarnations.
       const std::vector<ElectionRecord> records = failover_.get_status().state.records;
-      observation.voters =
-          records.empty() || are_voters_known() ? list_voters() : records.back().voters;
+      // With new incarnations, a suspect standby would take rolled-back nodes for running ones.
+      observation.voters = records.empty() || (are_voters_known() && !is_standby_suspect())
+                               ? list_voters()
+                               : records.back().voters;
     }
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
@@ -169,6 +178,11 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     status.history_state = get_history_state();
     status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
     status.stream_token = role == CoordinatorRole::kStandby ? get_stream_token() : streaming_token_;
+    set_standby_state(must_commits_wait(role), observation.is_partner_shut_down);
+    if (role == CoordinatorRole::kPrimary && !is_standby_too_old_ &&
+        get_control_state().published_map.get_version() != 0 &&
+        get_cluster_version() >= kAcceptedStandbyVersion)
+      status.accepted_standby_token = get_accepted_standby_token();
     status.is_replay_blocked = is_blocked;
     status.max_cluster_version = get_supported_versions().max;
     get_control_state().standby_max_version =
@@ -311,7 +325,8 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     } else if (is_disk_rejected(state)) {
       return false;
     }
-    const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
+    const std::optional<uint64_t> standby_position =
+        select_confirming_stream(is_standby_suspect() ? 0 : standby_token_);
     streaming_token_ = standby_position ? standby_token_ : 0;
     has_compared_wal_ |= standby_position.has_value();
     monitor_.take_sample(standby_position.value_or(0));
@@ -354,7 +369,6 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
     // A standby confirms no read before its WAL has been compared with this server's.
     link_.set_partner(make_partner_connection_string(state.role),
                       has_compared_wal_ ? state.standby_name : "", state.own_name);
-    set_standby_attachment(must_commits_wait(state.role));
     set_standby_requirement(must_commits_wait(state.role));
     if (state.role != CoordinatorRole::kPromoting) return;
     std::filesystem::remove(kAttachedFileName);

@@ -14,6 +14,7 @@
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/shared_status.h"
+#include "coordinator/failover/stream_gate.h"
 
 namespace mpp {
 namespace {
@@ -121,7 +122,9 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
       if (record_standby_answer(status.stream_token, request_time)) confirm_round(round_number);
     } else if (status.state.role < CoordinatorRole::kStandby &&
                status.state.standby_name == own_name_ &&
-               status.history_state == HistoryState::kConfirmed) {
+               status.history_state == HistoryState::kConfirmed &&
+               (status.accepted_standby_token == 0 ||
+                status.accepted_standby_token == get_stream_token())) {
       report_commit_position(round_number, status.commit_position);
     }
     observation_.partner = std::move(status);

@@ -8,6 +8,7 @@
 
 #include "common/fault_point.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
@@ -148,7 +149,9 @@ void wait_for_confirmation(uint64_t round_number) {
     pgstat_report_wait_end();
     if (is_confirmed) return require_visible_commits_replicated();
     check_for_interrupts();
-    if (std::chrono::steady_clock::now() >= deadline) throw make_standby_timeout_error();
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    require_accepted_standby();
+    throw make_standby_timeout_error();
   }
 }
 

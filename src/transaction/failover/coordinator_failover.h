@@ -39,6 +39,9 @@ struct PartnerStatus {
   uint32_t max_cluster_version = 0;
   // Of a coordinator: whether a write or flush of its WAL has lasted for mpp.peer_timeout.
   bool is_disk_hanging = false;
+  // Of a coordinator. Unless 0, `commit_position` holds only for the standby's run with this token;
+  // a later one may have an old disk from before its promotion.
+  uint64_t accepted_standby_token = 0;
 };
 
 enum class OperatorCommand : uint8_t {

@@ -11,6 +11,14 @@ extern "C" {
 }
 
 namespace mpp {
+namespace {
+
+// A promoted standby may have put the node into use before it went down.
+bool is_stop_confirmed(const NodeStatus& status) {
+  return is_history_current_at(status.get_disconnection_time()) || is_standby_shut_down();
+}
+
+}  // namespace
 
 void DrainedNodeRecord::run_step() {
   // Otherwise a second start would no longer await a node that the first has missed.
@@ -25,9 +33,7 @@ void DrainedNodeRecord::run_step() {
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     const NodeStatus& status = get_node_status(index);
     const NodeState state = status.get_state();
-    // A promoted standby may have put the node into use before it went down.
-    const bool has_stopped =
-        state != NodeState::kConnecting && is_history_current_at(status.get_disconnection_time());
+    const bool has_stopped = state != NodeState::kConnecting && is_stop_confirmed(status);
     if (nodes[index].is_drained &&
         (state == NodeState::kUp || (stored_nodes_->contains(index) && !has_stopped)))
       running_nodes.insert(index);
@@ -40,8 +46,7 @@ void DrainedNodeRecord::clear_nodes() {
   std::set<NodeIndex> nodes = *stored_nodes_;
   std::erase_if(nodes, [](NodeIndex index) {
     const NodeStatus& status = get_node_status(index);
-    return status.get_state() == NodeState::kUp ||
-           is_history_current_at(status.get_disconnection_time());
+    return status.get_state() == NodeState::kUp || is_stop_confirmed(status);
   });
   store_nodes(std::move(nodes));
 }

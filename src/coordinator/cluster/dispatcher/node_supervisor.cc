@@ -18,7 +18,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kReleasedReconnectDelay{500};
 constexpr char kRestartWaitReason[] =
-    "it has restarted while most data nodes are down, so the coordinator waits for its standby or "
+    "it has restarted while at most half of the data nodes are up, so the coordinator waits for "
+    "its standby or "
     "for all data nodes; if they are lost, run \"mppctl start --force\"";
 
 // Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
@@ -53,8 +54,13 @@ std::set<NodeIndex> list_position_nodes() {
   return nodes;
 }
 
+// Half of the nodes do not suffice, because the other half can elect the standby and commit.
 bool has_active_quorum() {
-  return !are_most_nodes_down() || get_control_state().is_minority_accepted;
+  const std::set<NodeIndex> nodes = list_quorum_nodes();
+  const size_t up_count = std::ranges::count_if(
+      nodes, [](NodeIndex index) { return get_node_status(index).get_state() == NodeState::kUp; });
+  return has_confirmation_quorum(up_count, nodes.size()) ||
+         get_control_state().is_minority_accepted;
 }
 
 bool is_node_redundant(NodeIndex node_index) {

@@ -24,6 +24,7 @@ struct HistoryCheck {
   std::atomic<uint64_t> objected_wal_position = UINT64_MAX;
   // Unlike is_standby_required(), any thread may read this.
   std::atomic<bool> is_standby_attached = false;
+  std::atomic<bool> is_standby_shut_down = false;
   // The standby's stream token in its last answer, and the accepted one; 0 before the first answer.
   std::atomic<uint64_t> last_standby_token = 0;
   std::atomic<uint64_t> accepted_standby_token = 0;
@@ -85,7 +86,30 @@ bool has_recorded_objection(uint64_t wal_position) {
   return check->objected_wal_position == wal_position;
 }
 
-void set_standby_attachment(bool is_attached) { check->is_standby_attached = is_attached; }
+void set_standby_state(bool is_attached, bool is_shut_down) {
+  check->is_standby_attached = is_attached;
+  check->is_standby_shut_down = is_shut_down;
+}
+
+bool is_standby_shut_down() { return check->is_standby_shut_down; }
+
+uint64_t get_accepted_standby_token() {
+  return check->is_standby_attached ? check->accepted_standby_token.load() : 0;
+}
+
+bool is_standby_accepted() {
+  return !check->is_standby_attached || check->accepted_standby_token == check->last_standby_token;
+}
+
+void require_accepted_standby() {
+  if (is_standby_accepted()) return;
+  throw Error(sqlstate::kConnectionFailure,
+              "the standby coordinator has restarted, and too few data nodes are up to show that "
+              "it has not replaced this coordinator before",
+              {},
+              "Start more than half of the data nodes. If they are lost, and the standby has not "
+              "been promoted, run \"mppctl start --force\" for this coordinator.");
+}
 
 bool record_standby_answer(uint64_t stream_token,
                            std::chrono::steady_clock::time_point request_time) {
@@ -132,6 +156,7 @@ void force_history_confirmation() {
            std::chrono::steady_clock::now() >= deadline;
   });
   get_control_state().is_minority_accepted = true;
+  accept_restarted_standby();
   confirm_history();
 }
 

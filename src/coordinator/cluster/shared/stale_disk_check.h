@@ -32,14 +32,22 @@ std::string_view get_history_rejection();
 void record_objection(uint64_t wal_position);
 bool has_recorded_objection(uint64_t wal_position);
 // A confirmation lapses if the standby replaces this coordinator. These tell whether it may have.
-// The succession worker sets whether commits wait for the standby.
-void set_standby_attachment(bool is_attached);
+// The succession worker sets whether commits wait for the standby, and whether the last connection
+// to the standby has ended with its orderly shutdown.
+void set_standby_state(bool is_attached, bool is_shut_down);
+bool is_standby_shut_down();
 // Records an answer of the standby's run `stream_token` to a request from `request_time`. Returns
 // false if the standby has restarted, perhaps with an old disk, and is not accepted yet.
 bool record_standby_answer(uint64_t stream_token,
                            std::chrono::steady_clock::time_point request_time);
 // Call it while enough data nodes follow this coordinator.
 void accept_restarted_standby();
+// Returns the token of the attached standby's accepted run, or 0.
+uint64_t get_accepted_standby_token();
+// Returns false if the attached standby has restarted, and is not accepted yet.
+bool is_standby_accepted();
+// For sessions. Throws Error in that case.
+void require_accepted_standby();
 // Returns whether no standby can have replaced this coordinator before `time`.
 bool is_history_current_at(std::chrono::steady_clock::time_point time);
 // Publishes the nodes whose answers the confirmation lacks.
