@@ -1,5 +1,6 @@
 """A paused coordinator has missed a promotion, and then meets rolled-back servers."""
 
+import signal
 from contextlib import ExitStack
 
 import psycopg
@@ -8,8 +9,9 @@ import pytest
 from harness import wait_until
 from harness.accounts import create_accounts, make_balance_query
 from harness.cluster import run_mppctl
-from harness.growth import start_nodes
+from harness.growth import kill_drained_node, start_nodes
 from harness.manual_hosts import ManualHosts
+from harness.node import list_child_pids, send_signal
 
 
 def copy_disks(nodes):
@@ -38,6 +40,12 @@ def wait_for_reconnection(hosts, server, nodes, log_offset):
         return is_up or (node.name,) in hosts.execute(query, server)
 
     wait_until(lambda: all(map(has_reconnected, nodes)), ignored_errors=(psycopg.Error,))
+
+
+def fetch_error(hosts, server):
+    with pytest.raises(psycopg.OperationalError) as error:
+        hosts.execute("SELECT FROM pg_database", server)
+    return str(error.value)
 
 
 def assert_queries_fail(hosts, server):
@@ -94,13 +102,7 @@ def test_reads_beside_a_restarted_standby_need_most_nodes_or_force(tmp_path):
         hosts.standby.kill()
         start_nodes(hosts, [hosts.standby])
         query = "SELECT 1 FROM pg_database"
-
-        def fetch_error():
-            with pytest.raises(psycopg.OperationalError) as error:
-                hosts.execute(query)
-            return str(error.value)
-
-        wait_until(lambda: "mppctl start --force" in fetch_error())
+        wait_until(lambda: "mppctl start --force" in fetch_error(hosts, hosts.coordinator))
         hosts.run("start", hosts.coordinator, "--force", "--timeout=3", check=False)
         wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.OperationalError,))
 
@@ -172,3 +174,41 @@ def test_coordinator_continues_with_restarted_nodes_beside_a_lost_one(
             hosts.run("start", hosts.coordinator, "--force", "--timeout=3", check=False)
         query = "INSERT INTO notes VALUES (1) RETURNING id"
         wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.OperationalError,))
+
+
+def test_node_states_from_before_the_pause_confirm_no_rolled_back_standby(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        hosts.wait_for_replay()
+        replaced, successor = hosts.coordinator, hosts.standby
+        dispatcher_pids = replaced.get_worker_pids("pg_mpp dispatcher")
+        other_pids = {replaced.get_pid(), *list_child_pids(replaced.get_pid())} - {*dispatcher_pids}
+        with replaced.pause():
+            disks = copy_disks([successor])
+            hosts.promote("--timeout=60")
+            statement = "CREATE TABLE notes () USING heap"
+            wait_until(lambda: not hosts.execute(statement), ignored_errors=(psycopg.Error,))
+            for node in (successor, *hosts.data_nodes):
+                node.kill()
+            restore_disks(hosts, [successor], disks)
+            # The dispatcher resumes after the succession worker has reached the standby.
+            send_signal(list(other_pids), signal.SIGCONT)
+            wait_until(lambda: "has restarted" in fetch_error(hosts, replaced))
+        for _ in range(2):
+            assert "has restarted" in fetch_error(hosts, replaced)
+
+
+def test_crashed_coordinator_awaits_no_stopped_drained_node(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.set_data_nodes(2, drained_index=1)
+        hosts.run("resize", hosts.coordinator)
+        kill_drained_node(hosts, hosts.data_nodes[1])
+        servers = [hosts.standby, hosts.data_nodes[0]]
+        for server in servers:
+            server.kill()
+        hosts.coordinator.kill("pg_mpp dispatcher")
+        wait_until(lambda: "reinitializing" in hosts.coordinator.read_log())
+        start_nodes(hosts, servers)
+        assert hosts.fetch_balance() == 0

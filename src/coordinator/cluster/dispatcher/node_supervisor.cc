@@ -179,11 +179,35 @@ void NodeSupervisor::schedule_heartbeat() {
   heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
   heartbeat_timer_.async_wait([this](const asio::error_code& error) {
     if (error) return;
-    if (has_active_quorum()) accept_restarted_standby();
+    if (!is_standby_accepted()) request_standby_acceptance();
     run_deferred_activations();
     hang_watchdog_.run_tick(kDispatcherHeartbeatInterval);
     schedule_heartbeat();
   });
+}
+
+// After a pause, the nodes' states may be outdated. Any request that they answer at once will do.
+void NodeSupervisor::request_standby_acceptance() {
+  const uint64_t token = get_last_standby_token();
+  if (get_control_state().is_minority_accepted) return accept_restarted_standby(token);
+  if (!standby_acceptance_ || standby_acceptance_->stream_token != token)
+    standby_acceptance_ = StandbyAcceptance{token, allocate_request_id()};
+  for (const NodeIndex index : list_quorum_nodes()) {
+    if (get_node_status(index).get_state() == NodeState::kUp)
+      mesh_.send(
+          encode_control_message({index}, {standby_acceptance_->request_id, GetQueryProgress{}}));
+  }
+}
+
+void NodeSupervisor::count_standby_acceptance(NodeIndex node_index) {
+  std::set<NodeIndex>& replied_nodes = standby_acceptance_->replied_nodes;
+  replied_nodes.insert(node_index);
+  const std::set<NodeIndex> nodes = list_quorum_nodes();
+  const size_t replied_count =
+      std::ranges::count_if(nodes, [&](NodeIndex index) { return replied_nodes.contains(index); });
+  if (has_confirmation_quorum(replied_count, nodes.size()) &&
+      standby_acceptance_->stream_token == get_last_standby_token())
+    accept_restarted_standby(standby_acceptance_->stream_token);
 }
 
 void NodeSupervisor::start_handshake(NodeIndex node_index) {
@@ -201,8 +225,11 @@ bool NodeSupervisor::may_activate_node(NodeIndex node_index) const {
     return true;
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
-    const bool is_stopped = nodes[index].is_drained &&
-                            is_history_current_at(get_node_status(index).get_disconnection_time());
+    // A crashed process resets the time of the disconnection.
+    const bool is_stopped =
+        nodes[index].is_drained &&
+        ((optional_nodes_.contains(index) && !nodes_[index].has_answered) ||
+         is_history_current_at(get_node_status(index).get_disconnection_time()));
     if (!nodes_[index].answer_time && !is_stopped) return false;
   }
   return true;
@@ -405,6 +432,8 @@ void NodeSupervisor::handle_message(Message message) {
     if (const auto* reply = std::get_if<ProbeNodeReply>(&control.body)) {
       return prober_.handle_reply(node_index, *reply);
     }
+    if (standby_acceptance_ && control.request_id == standby_acceptance_->request_id)
+      return count_standby_acceptance(node_index);
     record_vote_number(status, control.body);
     {
       const MutexLock lock(mutex_);

@@ -92,7 +92,16 @@ class NodeSupervisor {
     std::atomic<uint64_t> outdated_disk_id = 0;
   };
 
+  // The requests that were sent to the nodes after an answer of the standby's run `stream_token`.
+  struct StandbyAcceptance {
+    uint64_t stream_token = 0;
+    uint64_t request_id = 0;
+    std::set<NodeIndex> replied_nodes = {};
+  };
+
   void schedule_heartbeat();
+  void request_standby_acceptance();
+  void count_standby_acceptance(NodeIndex node_index);
   void start_handshake(NodeIndex node_index);
   [[nodiscard]] bool may_activate_node(NodeIndex node_index) const;
   void activate_node(NodeIndex node_index, bool is_disk_outdated);
@@ -119,6 +128,7 @@ class NodeSupervisor {
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
   std::vector<Node> nodes_{kMaxNodeCount};
+  std::optional<StandbyAcceptance> standby_acceptance_;
   // Empty once the history is confirmed or rejected.
   std::optional<AddedNodeCheck> added_node_check_;
   Mutex mutex_;

@@ -114,14 +114,17 @@ void require_accepted_standby() {
 bool record_standby_answer(uint64_t stream_token,
                            std::chrono::steady_clock::time_point request_time) {
   check->last_standby_token = stream_token;
-  if (check->accepted_standby_token == 0 || !check->is_standby_attached) accept_restarted_standby();
+  if (check->accepted_standby_token == 0 || !check->is_standby_attached)
+    accept_restarted_standby(stream_token);
   if (check->accepted_standby_token != stream_token) return false;
   check->standby_request_time = request_time;
   return true;
 }
 
-void accept_restarted_standby() {
-  check->accepted_standby_token = check->last_standby_token.load();
+uint64_t get_last_standby_token() { return check->last_standby_token; }
+
+void accept_restarted_standby(uint64_t stream_token) {
+  check->accepted_standby_token = stream_token;
 }
 
 bool is_history_current_at(std::chrono::steady_clock::time_point time) {
@@ -156,7 +159,7 @@ void force_history_confirmation() {
            std::chrono::steady_clock::now() >= deadline;
   });
   get_control_state().is_minority_accepted = true;
-  accept_restarted_standby();
+  accept_restarted_standby(get_last_standby_token());
   confirm_history();
 }
 

@@ -40,8 +40,9 @@ bool is_standby_shut_down();
 // false if the standby has restarted, perhaps with an old disk, and is not accepted yet.
 bool record_standby_answer(uint64_t stream_token,
                            std::chrono::steady_clock::time_point request_time);
-// Call it while enough data nodes follow this coordinator.
-void accept_restarted_standby();
+uint64_t get_last_standby_token();
+// Call it when most data nodes have followed this coordinator after an answer of that run.
+void accept_restarted_standby(uint64_t stream_token);
 // Returns the token of the attached standby's accepted run, or 0.
 uint64_t get_accepted_standby_token();
 // Returns false if the attached standby has restarted, and is not accepted yet.
