@@ -135,10 +135,9 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
       observation.is_replica_current = monitor_.is_replica_current() && is_history_confirmed();
       // Only a unanimous vote could win a record without the nodes' incarnations.
       const std::vector<ElectionRecord> records = failover_.get_status().state.records;
-      // With new incarnations, a suspect standby would take rolled-back nodes for running ones.
-      observation.voters = records.empty() || (are_voters_known() && !is_standby_suspect())
-                               ? list_voters()
-                               : records.back().voters;
+      observation.voters =
+          records.empty() || are_voters_known() ? list_voters() : records.back().voters;
+      observation.is_standby_suspect = !records.empty() && is_standby_suspect();
     }
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);

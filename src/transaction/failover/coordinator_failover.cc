@@ -87,7 +87,8 @@ void CoordinatorFailover::run_primary(const CoordinatorFailoverObservation& obse
   count_unhealthy_ticks(is_own_standby(partner), observation.is_replication_stalled);
   if (!is_election_due(observation, delay_tick_count)) {
     abandon_election();
-    if (partner && is_own_standby(partner)) renew_records(observation, *partner);
+    if (partner && is_own_standby(partner) && !observation.is_standby_suspect)
+      renew_records(observation, *partner);
   } else if (run_election(Candidate::kCoordinator, observation)) {
     state_.role = CoordinatorRole::kAlone;
     state_.is_attachment_enabled = observation.command < OperatorCommand::kContinueAlone;

@@ -74,6 +74,9 @@ struct CoordinatorFailoverObservation {
   bool has_followed_old_disk = false;
   // On a coordinator: whether a replica streams WAL with little lag.
   bool is_replica_current = false;
+  // On a coordinator: whether the standby has restarted, and may have a disk from before its
+  // promotion. A new record would hide the votes that it has won.
+  bool is_standby_suspect = false;
   // On a coordinator: the voters that a new election record would list.
   std::vector<Voter> voters;
   OperatorCommand command = OperatorCommand::kNone;
