@@ -8,6 +8,7 @@
 
 #include "common/backup_and_standby.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/error_boundary.h"
 #include "postgres/replication_queue.h"
 #include "postgres/settings.h"
@@ -152,7 +153,9 @@ void require_replicated(uint64_t position) {
   const auto deadline = std::chrono::steady_clock::now() + get_peer_timeout();
   while (!wait_for_standby(position, kShutdownPollInterval)) {
     check_for_interrupts();
-    if (std::chrono::steady_clock::now() >= deadline) throw make_standby_timeout_error();
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    require_accepted_standby();
+    throw make_standby_timeout_error();
   }
 }
 
