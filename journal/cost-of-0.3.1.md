@@ -84,13 +84,13 @@ times. Every check passed. The medians of the reports are 11% lower, but the bes
 | The same rows with `SELECT` (s) | 5.3; 5.5; 5.9 | 7.8; 5.0; 5.4 | 0.99 | Inside |
 | Transfers a second (first sample) | 2,497; 1,065; 1,764 | 1,043; 2,792; 2,728 | 1.55 | Better |
 
-`59d8125b` ran only the main job, for 20 s, with a new load before each of its two parts. Every check passed. The host was noisy again, so the table has the seconds
-that each run's cores waited for it. The two undisturbed runs are equal on base tables, and 0.3.1's is 7% slower with views; one pair does not establish that.
+`ddc43eb1` ran only the main job, five times for 20 s. Every check passed, and no run's cores waited for the host for more than 0.5 s.
+All medians are inside 0.3.0's range. That of the reports on base tables is 7% lower, so a cost of that size is not excluded.
+Three earlier runs of `59d8125b` on a noisy host had medians 5% lower on base tables, and 30% lower with views; the latter did not repeat.
 
-| | 0.3.0 | `59d8125b` | Ratio of medians |
+| | 0.3.0 | `ddc43eb1` | Ratio of medians |
 |---|---|---|---|
-| Wait for the host (s) | 0.1; 23; 20 | 71; 43; 0.3 | |
-| Base tables: thousands of reports an hour | 1,723; 1,252; 1,276 | 1,116; 1,216; 1,724 | 0.95 |
-| Base tables: commit p99 (ms) | 32.8; 35.0; 34.9 | 48.5; 36.7; 35.5 | 1.05 |
-| Views: thousands of reports an hour | 3,760; 2,679; 3,735 | 2,606; 2,507; 3,495 | 0.70 |
-| Views: commit p99 (ms) | 47.7; 43.7; 40.6 | 44.4; 55.3; 46.2 | 1.06 |
+| Base tables: thousands of reports an hour | 1,578; 1,712; 1,716; 1,718; 1,630 | 1,593; 1,537; 1,572; 1,742; 1,634 | 0.93 |
+| Base tables: commit p99 (ms) | 33.7; 33.4; 30.0; 34.8; 37.7 | 32.2; 39.8; 31.3; 39.6; 37.6 | 1.12 |
+| Views: thousands of reports an hour | 3,619; 4,013; 3,542; 3,699; 3,927 | 4,056; 3,606; 3,441; 3,912; 3,747 | 1.01 |
+| Views: commit p99 (ms) | 47.6; 46.4; 43.8; 41.2; 40.1 | 46.8; 45.5; 49.9; 49.0; 46.0 | 1.07 |

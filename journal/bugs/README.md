@@ -459,6 +459,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A restarted coordinator could not detach its standby beside a lost node](restart_beside_lost_node_blocks_detachment.md)
 - [A restarted coordinator with half of its nodes kept the standby from serving](restart_blocks_zone_failover.md)
 - [A restart published a layout that most nodes had not stored](restart_publishes_unstored_layout.md)
+- [A write beside a restarted standby named the wrong remedy](restarted_standby_error_names_wrong_remedy.md)
 - [A restarted subscription confirmed a commit that the data nodes had not stored](restarted_subscription_skips_quorum.md)
 - [A restore changes a distribution key that came from a dropped unique key](restore_changes_distribution_key.md)
 - [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
@@ -569,6 +570,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
 - [A subscription skipped a transaction that failed in a deferred trigger](subscription_skips_transaction.md)
 - [A subtransaction in a parallel plan crashed the coordinator](subtransaction_in_parallel_mode.md)
+- [A rolled-back standby let its replaced coordinator win a new election](suspect_standby_renews_record.md)
 - [pg_dump runs a function of a table's index as the superuser](table_copy_runs_index_function.md)
 - [An outage or a promotion at the end of a table's synchronization stops its replication](table_synchronization_loses_slot.md)
 - [A tablespace kept a standby from being attached again](tablespace_blocks_attachment.md)
