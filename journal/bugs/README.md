@@ -570,7 +570,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
 - [A subscription skipped a transaction that failed in a deferred trigger](subscription_skips_transaction.md)
 - [A subtransaction in a parallel plan crashed the coordinator](subtransaction_in_parallel_mode.md)
-- [A rolled-back standby let its replaced coordinator win a new election](suspect_standby_renews_record.md)
+- [A rolled-back standby let its replaced coordinator win a new election (open)](suspect_standby_renews_record.md)
 - [pg_dump runs a function of a table's index as the superuser](table_copy_runs_index_function.md)
 - [An outage or a promotion at the end of a table's synchronization stops its replication](table_synchronization_loses_slot.md)
 - [A tablespace kept a standby from being attached again](tablespace_blocks_attachment.md)

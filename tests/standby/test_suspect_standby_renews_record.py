@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import psycopg
+import pytest
 
 from harness import wait_until
 from harness.accounts import run_in_background
@@ -46,12 +47,22 @@ def test_late_dispatcher_detaches_no_promoted_standby(tmp_path):
             assert fetch_values(hosts, replaced, 30) in (None, [(7,)])
 
 
-def test_tie_breaker_votes_for_no_replaced_coordinator(tmp_path):
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "none",
+        "dispatcher_exit",
+        pytest.param("backend_crash", marks=pytest.mark.xfail(reason="the detachment is won")),
+    ],
+)
+def test_tie_breaker_votes_for_no_replaced_coordinator(tmp_path, fault):
     with ManualHosts(tmp_path / "hosts", node_count=2, has_mirrors=True) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes AS SELECT 0 AS value")
         hosts.wait_for_replay()
         replaced, successor = hosts.coordinator, hosts.standby
+        dispatcher_pids = replaced.get_worker_pids("pg_mpp dispatcher")
+        session = hosts.connect()
         with replaced.pause(), ExitStack() as stack:
             disks = copy_disks([successor])
             # The startup process delays the promotion until data0 has voted and is paused.
@@ -70,6 +81,10 @@ def test_tie_breaker_votes_for_no_replaced_coordinator(tmp_path):
             for node in (successor, hosts.data_nodes[1]):
                 node.kill()
             restore_disks(hosts, [successor], disks)
+            if fault == "backend_crash":
+                send_signal([session.info.backend_pid], signal.SIGKILL)
+            if fault == "dispatcher_exit":
+                send_signal(dispatcher_pids, signal.SIGTERM)
         # The coordinator has the time to write a new record.
         assert fetch_values(hosts, replaced, 3) is None
         hosts.run("detach-standby", replaced, "--timeout=10", check=False)

@@ -137,7 +137,9 @@ class CoordinatorFailoverWorker final : CoordinatorFailoverEnvironment {
       const std::vector<ElectionRecord> records = failover_.get_status().state.records;
       observation.voters =
           records.empty() || are_voters_known() ? list_voters() : records.back().voters;
-      observation.is_standby_suspect = !records.empty() && is_standby_suspect();
+      // Unlike the standby's flush, a new record is not needed while the dispatcher restarts.
+      observation.is_standby_suspect =
+          !records.empty() && !is_standby_accepted() && is_history_confirmed();
     }
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
