@@ -49,6 +49,30 @@ def test_subdirectories_form_no_cycle():
     assert order[0] == PurePath("common")
 
 
+def test_sibling_directories_form_no_cycle():
+    """A directory counts with all its subdirectories. Files directly in the parent are exempt."""
+    dependencies = defaultdict(set)
+    for path, header in list_includes():
+        pairs = zip(path.parent.parts, header.parent.parts, strict=False)
+        depth = next((index for index, (left, right) in enumerate(pairs) if left != right), None)
+        if depth is not None and not is_test_code(path):
+            dependencies[path.parts[: depth + 1]].add(header.parts[: depth + 1])
+    assert next(graphlib.TopologicalSorter(dependencies).static_order()) == ("common",)
+
+
+def test_coordinator_includes_follow_the_order_of_its_readme():
+    readme = (SOURCE_DIRECTORY / "coordinator/README.md").read_text()
+    order = re.findall(r"^\| `(\w+)/` \|", readme, re.MULTILINE)
+    violations = [
+        f"{path} includes {header}"
+        for path, header in list_includes()
+        if path.parts[0] == header.parts[0] == "coordinator"
+        and min(len(path.parts), len(header.parts)) > 2
+        and order.index(header.parts[1]) > order.index(path.parts[1])
+    ]
+    assert not violations
+
+
 def test_only_the_analysis_module_classifies_expressions():
     pattern = re.compile(r"\b(contain_(volatile|mutable)_functions|func_volatile)\(")
     paths = [path for path in SOURCE_DIRECTORY.rglob("*.cc") if pattern.search(path.read_text())]

@@ -1,8 +1,8 @@
 #include "coordinator/access/constraint_validation.h"
 
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/load/row_constraints.h"
 #include "coordinator/load/write_plan.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/write/row_slot.h"
 #include "planner/expression_constructors.h"

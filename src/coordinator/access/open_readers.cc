@@ -6,7 +6,7 @@
 
 #include "coordinator/access/prefetch/plan_effects.h"
 #include "coordinator/access/prefetch/recheck_plan.h"
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {

@@ -1,9 +1,9 @@
 #include "coordinator/access/statement_snapshot.h"
 
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "postgres/postgres_objects.h"
 #include "storage/storage_id.h"
 

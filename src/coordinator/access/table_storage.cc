@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <roaring/roaring64map.hh>
 #include "coordinator/access/page_functions.h"
-#include "coordinator/derived/catalog/derived_lookup.h"
+#include "coordinator/derived_catalog/derived_lookup.h"
 
 #include "coordinator/access/event_rewrite.h"
 #include "coordinator/access/main_fork.h"
@@ -19,12 +19,12 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
-#include "coordinator/derived/catalog/storage_table.h"
-#include "coordinator/history/retired_storages.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/query/node_assignment.h"
+#include "coordinator/time_travel/retired_storages.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "coordinator/catalog/row_visibility.h"
-#include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived_catalog/source_members.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "planner/plan_tree.h"
 

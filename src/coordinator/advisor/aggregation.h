@@ -4,7 +4,7 @@
 // They only suggest views. Whether a view is valid and matches is decided by the code that decides
 // it for a real one.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 namespace mpp {
 

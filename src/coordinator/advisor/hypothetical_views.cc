@@ -2,10 +2,10 @@
 
 #include "coordinator/advisor/recoverable_step.h"
 #include "coordinator/cluster/session/node_client.h"
-#include "coordinator/derived/catalog/derived_lookup.h"
-#include "coordinator/derived/view_definition/view_analysis.h"
-#include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/derived_catalog/derived_lookup.h"
 #include "coordinator/query/binder/table_statistics.h"
+#include "coordinator/query/view_definition/view_analysis.h"
+#include "coordinator/query/view_definition/view_binding.h"
 #include "planner/derived/matching/logical_cost.h"
 #include "planner/derived/matching/view_matching.h"
 #include "planner/derived/matching/view_pattern.h"

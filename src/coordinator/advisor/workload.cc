@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "coordinator/advisor/recoverable_step.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/cluster/shared/query_history.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/optimization/view_candidates.h"
 #include "planner/aggregate_lowering.h"

@@ -1,8 +1,8 @@
 #include "coordinator/clone/stored_expressions.h"
 
+#include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/user_code_check.h"
 #include "coordinator/ddl/statement_attempt.h"
-#include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/user_code_check.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/restricted_role_scope.h"
 

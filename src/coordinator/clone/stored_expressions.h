@@ -4,7 +4,7 @@
 // stored as parsed trees: their text would depend on the session's settings, and ALTER TABLE would
 // run their functions as the caller. Functions throw Error or PostgresError.
 
-#include "coordinator/history/table_definition.h"
+#include "coordinator/time_travel/table_definition.h"
 
 namespace mpp {
 

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/clone/stored_expressions.h"
 #include "coordinator/ddl/statement_attempt.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
 

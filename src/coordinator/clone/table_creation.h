@@ -3,7 +3,7 @@
 // Creates a table from a TableDefinition, with the current user's privileges. Functions throw Error
 // or PostgresError.
 
-#include "coordinator/history/table_definition.h"
+#include "coordinator/time_travel/table_definition.h"
 
 namespace mpp {
 

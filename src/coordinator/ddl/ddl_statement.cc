@@ -11,7 +11,7 @@
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/ddl/sort_order.h"
 #include "coordinator/ddl/unlogged_tables.h"
-#include "coordinator/derived/catalog/copy_definition.h"
+#include "coordinator/derived_catalog/copy_definition.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 

@@ -6,8 +6,8 @@
 #include <span>
 #include <string_view>
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/extension.h"
-#include "coordinator/query/analysis/function_properties.h"
 
 extern "C" {
 #include "access/transam.h"

@@ -2,8 +2,8 @@
 
 #include <string_view>
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/extension.h"
-#include "coordinator/query/analysis/function_properties.h"
 
 extern "C" {
 #include "catalog/catalog.h"

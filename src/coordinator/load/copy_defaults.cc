@@ -1,6 +1,6 @@
 #include "coordinator/load/copy_defaults.h"
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/sequence_values.h"
 #include "coordinator/load/write_plan.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/query_splitter.h"

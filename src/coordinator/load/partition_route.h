@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "execution/expression/range_map.h"
 
 extern "C" {

@@ -4,9 +4,9 @@
 #include <algorithm>
 
 #include "common/serialization.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/evaluation_error.h"
 #include "execution/pipeline/columns.h"

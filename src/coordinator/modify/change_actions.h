@@ -3,7 +3,7 @@
 // Expresses INSERT, UPDATE, DELETE, MERGE and ON CONFLICT in one form: a join with the target, and
 // a list of actions of which each joined row takes the first whose condition is true. C-style code.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "execution/row_claim.h"
 
 extern "C" {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/modify/supported_statements.h"
 #include "coordinator/modify/volatile_targets.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 
 extern "C" {
 #include "catalog/pg_collation_d.h"

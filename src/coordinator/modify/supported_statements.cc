@@ -1,6 +1,6 @@
 #include "coordinator/modify/supported_statements.h"
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/source_order.h"
 

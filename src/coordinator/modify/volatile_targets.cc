@@ -1,8 +1,8 @@
 #include "coordinator/modify/volatile_targets.h"
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/modify/query_layers.h"
-#include "coordinator/query/analysis/function_properties.h"
 
 extern "C" {
 #include "nodes/plannodes.h"

@@ -3,7 +3,7 @@
 // The two CustomScan nodes by which a PostgreSQL plan reads from the engine, and the layout of
 // their custom_private lists. C-style code.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 extern "C" {
 #include "nodes/extensible.h"

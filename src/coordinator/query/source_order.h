@@ -3,7 +3,7 @@
 // Whether the rows that a statement writes or locks have an order, on which its outcome may depend.
 // The rules are those of "Order of rows" in docs/compatibility.md.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 namespace mpp {
 

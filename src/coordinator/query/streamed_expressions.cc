@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {

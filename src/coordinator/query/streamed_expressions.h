@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 namespace mpp {
 

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "coordinator/access/index/conflict_index.h"
-#include "coordinator/query/analysis/domain_checks.h"
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/domain_checks.h"
+#include "coordinator/analysis/function_properties.h"
 #include "postgres/catalog_rows.h"
 #include "postgres/nested_types.h"
 

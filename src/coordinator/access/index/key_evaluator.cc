@@ -1,7 +1,7 @@
 #include "coordinator/access/index/key_evaluator.h"
 
 #include "coordinator/access/index/index_code.h"
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/query/evaluation_error.h"
 
 extern "C" {

@@ -7,9 +7,9 @@
 #include "coordinator/access/index/index_code.h"
 #include "coordinator/access/index/key_evaluator.h"
 #include "coordinator/access/index/owner_evaluation.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 
 extern "C" {
 #include "access/parallel.h"

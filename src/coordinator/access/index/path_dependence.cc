@@ -8,8 +8,8 @@
 #include "coordinator/access/index/index_code.h"
 #include "coordinator/access/index/shadowing_objects.h"
 #include "coordinator/access/index/source_operators.h"
-#include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/function_source.h"
+#include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/function_source.h"
 #include "postgres/catalog_rows.h"
 #include "postgres/nested_types.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/query/analysis/function_source.h"
+#include "coordinator/analysis/function_source.h"
 
 namespace mpp {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 
 extern "C" {
 #include "access/sysattr.h"

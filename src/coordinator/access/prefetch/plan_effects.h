@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 
 struct AppendState;
 struct EState;

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "coordinator/access/prefetch/plan_effects.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/executor/rescans.h"
 
 extern "C" {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <utility>
 
+#include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

@@ -1,7 +1,7 @@
 #include "coordinator/derived/copy_ddl/concurrent_statements.h"
 
-#include "coordinator/derived/catalog/copy_definition.h"
-#include "coordinator/derived/catalog/derived_catalog.h"
+#include "coordinator/derived_catalog/copy_definition.h"
+#include "coordinator/derived_catalog/derived_catalog.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

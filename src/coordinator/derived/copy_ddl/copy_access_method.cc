@@ -1,6 +1,6 @@
 // The index access method mpp_copy. Its indexes have no pages and no scan functions.
 
-#include "coordinator/derived/catalog/copy_definition.h"
+#include "coordinator/derived_catalog/copy_definition.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {

@@ -5,13 +5,13 @@
 
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/ddl/utility_statement.h"
-#include "coordinator/derived/catalog/copy_definition.h"
-#include "coordinator/derived/catalog/derived_catalog.h"
-#include "coordinator/derived/catalog/source_members.h"
-#include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/copy_ddl/concurrent_statements.h"
 #include "coordinator/derived/copy_ddl/order_option.h"
 #include "coordinator/derived/maintenance/maintenance.h"
+#include "coordinator/derived_catalog/copy_definition.h"
+#include "coordinator/derived_catalog/derived_catalog.h"
+#include "coordinator/derived_catalog/source_members.h"
+#include "coordinator/derived_catalog/state_rows.h"
 #include "postgres/dump_settings.h"
 #include "postgres/postgres_objects.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "coordinator/derived/catalog/copy_definition.h"
+#include "coordinator/derived_catalog/copy_definition.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
 

@@ -1,7 +1,7 @@
 #include "coordinator/derived/maintenance/change_counts.h"
 
-#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/maintenance/maintenance_query.h"
+#include "coordinator/derived_catalog/source_members.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "planner/derived/definition/change_terms.h"
 

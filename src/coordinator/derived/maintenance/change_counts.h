@@ -3,7 +3,7 @@
 #include <map>
 #include <span>
 
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_table.h"
 #include "storage/version_range.h"
 
 namespace mpp {

@@ -2,7 +2,7 @@
 
 // Writes the rows of a copy. Functions throw Error or PostgresError.
 
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_table.h"
 
 namespace mpp {
 

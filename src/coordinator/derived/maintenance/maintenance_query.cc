@@ -1,6 +1,6 @@
 #include "coordinator/derived/maintenance/maintenance_query.h"
 
-#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"

@@ -6,7 +6,7 @@
 
 #include <span>
 
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_table.h"
 #include "coordinator/query/binder/bound_query.h"
 
 namespace mpp {

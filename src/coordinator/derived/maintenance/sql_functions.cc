@@ -2,10 +2,10 @@
 
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/view_rows.h"
-#include "coordinator/derived/activity/derived_activity.h"
-#include "coordinator/derived/catalog/derived_lookup.h"
 #include "coordinator/derived/maintenance/change_counts.h"
 #include "coordinator/derived/maintenance/maintenance.h"
+#include "coordinator/derived_catalog/derived_activity.h"
+#include "coordinator/derived_catalog/derived_lookup.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "coordinator/derived/view_definition/view_binding.h"
+#include "coordinator/query/view_definition/view_binding.h"
 
 namespace mpp {
 

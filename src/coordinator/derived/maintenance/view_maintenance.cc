@@ -5,9 +5,9 @@
 #include "coordinator/derived/maintenance/key_range.h"
 #include "coordinator/derived/maintenance/maintenance_query.h"
 #include "coordinator/derived/maintenance/view_changes.h"
-#include "coordinator/derived/view_definition/view_binding.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/evaluation_error.h"
+#include "coordinator/query/view_definition/view_binding.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
 

@@ -2,8 +2,8 @@
 
 // Writes the rows of an incremental view. Functions throw Error or PostgresError.
 
-#include "coordinator/derived/catalog/derived_table.h"
 #include "coordinator/derived/maintenance/maintenance.h"
+#include "coordinator/derived_catalog/derived_table.h"
 
 namespace mpp {
 

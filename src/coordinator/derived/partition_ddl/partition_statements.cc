@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "coordinator/derived/catalog/state_rows.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
+#include "coordinator/derived_catalog/state_rows.h"
 #include "planner/plan_tree.h"
 #include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"

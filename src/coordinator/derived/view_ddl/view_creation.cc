@@ -2,11 +2,11 @@
 
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/ddl/utility_statement.h"
-#include "coordinator/derived/catalog/derived_catalog.h"
-#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/view_ddl/view_label.h"
-#include "coordinator/derived/view_definition/view_analysis.h"
+#include "coordinator/derived_catalog/derived_catalog.h"
+#include "coordinator/derived_catalog/source_members.h"
+#include "coordinator/query/view_definition/view_analysis.h"
 #include "postgres/dump_settings.h"
 #include "postgres/postgres_objects.h"
 

@@ -7,7 +7,7 @@
 // The numbers are those of the view's columns. Functions throw Error or PostgresError.
 
 #include "coordinator/ddl/placement_options.h"
-#include "coordinator/derived/catalog/state_rows.h"
+#include "coordinator/derived_catalog/state_rows.h"
 
 namespace mpp {
 

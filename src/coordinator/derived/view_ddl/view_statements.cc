@@ -1,10 +1,10 @@
 #include "coordinator/derived/view_ddl/view_statements.h"
 
-#include "coordinator/derived/catalog/derived_catalog.h"
 #include "coordinator/derived/view_ddl/view_creation.h"
 #include "coordinator/derived/view_ddl/view_label.h"
-#include "coordinator/derived/view_definition/view_analysis.h"
+#include "coordinator/derived_catalog/derived_catalog.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/view_definition/view_analysis.h"
 #include "postgres/dump_settings.h"
 #include "postgres/postgres_objects.h"
 

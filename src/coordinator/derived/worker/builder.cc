@@ -1,13 +1,13 @@
 // A worker that runs the requested tasks of one database, and exits when it has been idle.
 
-#include "coordinator/derived/activity/worker_requests.h"
-#include "coordinator/derived/catalog/derived_catalog.h"
-#include "coordinator/derived/catalog/source_members.h"
 #include "coordinator/derived/maintenance/change_counts.h"
 #include "coordinator/derived/maintenance/maintenance.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "coordinator/derived/worker/task_queue.h"
 #include "coordinator/derived/worker/worker_process.h"
+#include "coordinator/derived_catalog/derived_catalog.h"
+#include "coordinator/derived_catalog/source_members.h"
+#include "coordinator/derived_catalog/worker_requests.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

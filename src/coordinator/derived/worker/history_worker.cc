@@ -1,9 +1,9 @@
 // The worker that creates and expires the automatic snapshots of one database, and then exits.
 
-#include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/worker/worker_process.h"
-#include "coordinator/history/automatic_snapshots.h"
-#include "coordinator/history/retired_storages.h"
+#include "coordinator/derived_catalog/worker_requests.h"
+#include "coordinator/time_travel/automatic_snapshots.h"
+#include "coordinator/time_travel/retired_storages.h"
 #include "postgres/error_boundary.h"
 
 namespace mpp {

@@ -8,12 +8,12 @@
 
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "coordinator/derived/activity/derived_activity.h"
-#include "coordinator/derived/activity/worker_requests.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "coordinator/derived/worker/task_queue.h"
 #include "coordinator/derived/worker/worker_process.h"
-#include "coordinator/history/automatic_snapshots.h"
+#include "coordinator/derived_catalog/derived_activity.h"
+#include "coordinator/derived_catalog/worker_requests.h"
+#include "coordinator/time_travel/automatic_snapshots.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/relation_locks.h"
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/derived/activity/derived_activity.h"
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_activity.h"
+#include "coordinator/derived_catalog/derived_table.h"
 
 namespace mpp {
 

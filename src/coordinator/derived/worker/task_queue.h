@@ -6,7 +6,7 @@
 #include <chrono>
 #include <optional>
 
-#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived_catalog/derived_activity.h"
 
 namespace mpp {
 

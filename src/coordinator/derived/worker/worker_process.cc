@@ -1,6 +1,6 @@
 #include "coordinator/derived/worker/worker_process.h"
 
-#include "coordinator/derived/activity/worker_requests.h"
+#include "coordinator/derived_catalog/worker_requests.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

@@ -1,4 +1,4 @@
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/approximate_aggregates.h"
 #include "coordinator/query/binder/binder.h"

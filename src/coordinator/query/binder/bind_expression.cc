@@ -1,5 +1,5 @@
 #include "common/batch_codec.h"
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"

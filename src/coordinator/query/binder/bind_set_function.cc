@@ -1,6 +1,6 @@
 // Set-returning functions that the data nodes can run, in FROM and in the select list.
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/implied_order.h"

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "execution/plan.h"
 #include "planner/derived/derived_table_report.h"
 

@@ -1,6 +1,6 @@
 #include "coordinator/query/binder/constant_folder.h"
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/evaluation_error.h"
 #include "postgres/subtransaction.h"

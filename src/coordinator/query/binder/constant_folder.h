@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 extern "C" {
 #include "nodes/execnodes.h"

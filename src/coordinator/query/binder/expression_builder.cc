@@ -1,7 +1,7 @@
 #include "coordinator/query/binder/expression_builder.h"
 
 #include "common/serialization.h"
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "execution/expression/time_zone.h"

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "execution/expression_evaluator.h"
 #include "planner/expression_constructors.h"
 

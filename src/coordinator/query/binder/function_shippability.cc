@@ -3,7 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "postgres/time_zone_data.h"
 
 extern "C" {

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "execution/collator.h"
 #include "postgres/call_requirements.h"
 

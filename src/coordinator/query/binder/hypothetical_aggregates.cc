@@ -1,7 +1,7 @@
 #include "coordinator/query/binder/hypothetical_aggregates.h"
 
-#include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "postgres/nested_types.h"
 

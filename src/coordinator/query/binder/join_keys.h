@@ -3,7 +3,7 @@
 // Hash join keys for the equalities that the engine evaluates as calls, such as those of ranges,
 // composite types and nondeterministic collations. Functions throw PostgresError.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 namespace mpp {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 extern "C" {
 #include "nodes/params.h"

@@ -1,6 +1,6 @@
 #include "coordinator/query/binder/plan_copy.h"
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "planner/value_identity.h"

@@ -1,6 +1,6 @@
 #include "coordinator/query/binder/repeatable_order.h"
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"

@@ -7,7 +7,7 @@
 #include <map>
 #include <ranges>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/function_body.h"
 #include "coordinator/query/binder/function_shippability.h"

@@ -9,7 +9,7 @@
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/node_client.h"
-#include "coordinator/derived/catalog/storage_table.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/binder/snapshot_constraints.h"
 #include "postgres/datum_conversion.h"

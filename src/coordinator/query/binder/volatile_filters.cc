@@ -1,6 +1,6 @@
 #include "coordinator/query/binder/volatile_filters.h"
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

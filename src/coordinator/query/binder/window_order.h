@@ -4,7 +4,7 @@
 // not in a window's order yet. Such a window sees its peers in the order of its input. The engine's
 // sorts are not stable, so the binder states that order as further sort keys.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/query/binder/plan_builder.h"
 
 namespace mpp {

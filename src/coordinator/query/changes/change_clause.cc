@@ -1,6 +1,6 @@
 #include "coordinator/query/changes/change_clause.h"
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 extern "C" {
 #include "access/tsmapi.h"

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "coordinator/derived/catalog/derived_lookup.h"
-#include "coordinator/query/analysis/domain_checks.h"
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/domain_checks.h"
+#include "coordinator/analysis/function_properties.h"
+#include "coordinator/derived_catalog/derived_lookup.h"
 #include "postgres/nested_types.h"
 #include "postgres/postgres_objects.h"
 

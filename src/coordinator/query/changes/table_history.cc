@@ -5,7 +5,7 @@
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/data_loss.h"
-#include "coordinator/history/retired_storages.h"
+#include "coordinator/time_travel/retired_storages.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

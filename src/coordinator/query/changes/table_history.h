@@ -3,8 +3,8 @@
 // Decides whether the data nodes have all row versions that a change scan needs. They cannot tell
 // themselves, because an unknown storage reads as empty. Functions throw Error or PostgresError.
 
-#include "coordinator/history/past_table.h"
 #include "coordinator/query/changes/change_clause.h"
+#include "coordinator/time_travel/past_table.h"
 #include "storage/version_range.h"
 
 namespace mpp {

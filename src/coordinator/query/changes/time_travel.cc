@@ -5,17 +5,17 @@
 
 #include <array>
 
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/extension.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
 #include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/session/transaction.h"
-#include "coordinator/derived/catalog/derived_lookup.h"
-#include "coordinator/derived/catalog/storage_table.h"
-#include "coordinator/history/automatic_snapshots.h"
-#include "coordinator/history/retired_storages.h"
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/derived_catalog/derived_lookup.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/changes/past_privileges.h"
 #include "coordinator/query/changes/table_history.h"
+#include "coordinator/time_travel/automatic_snapshots.h"
+#include "coordinator/time_travel/retired_storages.h"
 #include "postgres/catalog_rows.h"
 #include "storage/storage_id.h"
 

@@ -7,7 +7,7 @@
 #include <functional>
 #include <vector>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 
 extern "C" {
 #include "access/htup_details.h"

@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/row_visibility.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/executor/plan_description.h"
 #include "coordinator/query/scan_plan.h"
 #include "planner/node_placeholders.h"

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/vector.h"
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 namespace mpp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "execution/query_execution.h"
 
 extern "C" {

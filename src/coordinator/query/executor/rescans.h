@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "postgres/server.h"
 
 extern "C" {

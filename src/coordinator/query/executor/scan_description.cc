@@ -1,6 +1,6 @@
 #include "coordinator/query/executor/scan_description.h"
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 
 extern "C" {
 #include "access/xact.h"

@@ -3,7 +3,7 @@
 #include <chrono>
 
 #include "coordinator/catalog/row_visibility.h"
-#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/rescans.h"

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "coordinator/query/analysis/setting_changes.h"
+#include "coordinator/analysis/setting_changes.h"
 #include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/rescans.h"

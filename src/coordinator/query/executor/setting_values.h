@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/query/analysis/setting_set.h"
+#include "coordinator/analysis/setting_set.h"
 #include "postgres/error_boundary.h"
 
 struct config_generic;

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 namespace mpp {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "coordinator/query/analysis/function_properties.h"
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/error_boundary.h"

@@ -1,7 +1,7 @@
 #include "coordinator/query/optimization/copy_candidates.h"
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/derived/activity/derived_activity.h"
+#include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/query/binder/snapshot_constraints.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "execution/scan/partitioned_tables.h"

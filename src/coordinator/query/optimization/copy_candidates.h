@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_table.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "planner/derived/copy_candidate.h"
 

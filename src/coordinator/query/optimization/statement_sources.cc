@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "coordinator/derived/catalog/source_members.h"
+#include "coordinator/derived_catalog/source_members.h"
 #include "coordinator/query/changes/table_history.h"
 
 extern "C" {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_table.h"
 #include "coordinator/query/binder/bound_query.h"
 
 namespace mpp {

@@ -2,7 +2,7 @@
 
 // Describes incremental views to the optimizer. Functions throw Error or PostgresError.
 
-#include "coordinator/derived/catalog/derived_table.h"
+#include "coordinator/derived_catalog/derived_table.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "planner/derived/derived_candidates.h"
 

@@ -2,9 +2,9 @@
 
 #include <absl/base/no_destructor.h>
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/changes/table_history.h"
 #include "coordinator/query/planning/field_extraction.h"
 #include "coordinator/query/planning/late_renames.h"

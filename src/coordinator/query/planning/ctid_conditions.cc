@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <vector>
 
+#include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/function_properties.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "coordinator/query/planning/repeated_functions.h"
 
 extern "C" {

@@ -3,7 +3,7 @@
 // A Query that the engine runs, as part of a PostgreSQL plan. C-style code: reports errors with
 // ereport.
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 
 extern "C" {
 #include "nodes/plannodes.h"

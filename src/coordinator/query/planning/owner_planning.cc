@@ -1,7 +1,7 @@
 #include "coordinator/query/planning/owner_planning.h"
 
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/postgres_tree.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/restricted_role_scope.h"
 

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/interrupts.h"
+#include "coordinator/analysis/random_seed.h"
+#include "coordinator/analysis/setting_changes.h"
 #include "coordinator/cluster/shared/query_history.h"
-#include "coordinator/query/analysis/random_seed.h"
-#include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/planning/detaching_partitions.h"
 #include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/query_splitter.h"

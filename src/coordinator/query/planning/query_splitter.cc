@@ -1,6 +1,6 @@
 #include "coordinator/query/planning/query_splitter.h"
 
-#include "coordinator/query/analysis/setting_changes.h"
+#include "coordinator/analysis/setting_changes.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"

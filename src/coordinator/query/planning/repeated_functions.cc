@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "coordinator/query/analysis/postgres_tree.h"
+#include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/planning/distributed_subplan.h"

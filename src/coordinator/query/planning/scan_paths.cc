@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/analysis/setting_changes.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/analysis/setting_changes.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/planning/distributed_subplan.h"

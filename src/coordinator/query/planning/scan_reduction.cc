@@ -1,8 +1,8 @@
 #include "coordinator/query/planning/scan_reduction.h"
 
+#include "coordinator/analysis/function_properties.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
-#include "coordinator/query/analysis/function_properties.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"

@@ -1,6 +1,6 @@
 #include "coordinator/query/planning/subplan_pushdown.h"
 
-#include "coordinator/query/analysis/setting_changes.h"
+#include "coordinator/analysis/setting_changes.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/planning/distributed_subplan.h"

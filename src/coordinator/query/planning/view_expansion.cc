@@ -1,6 +1,6 @@
 #include "coordinator/query/planning/view_expansion.h"
 
-#include "coordinator/derived/catalog/derived_lookup.h"
+#include "coordinator/derived_catalog/derived_lookup.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
