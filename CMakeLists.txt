@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(pg_mpp VERSION 0.3.1 LANGUAGES CXX)
+project(pg_mpp VERSION 0.4.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

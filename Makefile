@@ -55,11 +55,12 @@ integration-test: build
 	$(PYTEST) $(PYTEST_ARGUMENTS)
 
 # The earlier releases, from this repository's history.
-RELEASES = 0.1.0 0.2.0 0.2.1 0.3.0
+RELEASES = 0.1.0 0.2.0 0.2.1 0.3.0 0.3.1
 build-0.1.0/Makefile: COMMIT = 7d6d4fd
 build-0.2.0/Makefile: COMMIT = fda57e7
 build-0.2.1/Makefile: COMMIT = 48b7921
 build-0.3.0/Makefile: COMMIT = 5f47ec17
+build-0.3.1/Makefile: COMMIT = 1ff09fbd
 $(RELEASES:%=build-%/Makefile): | environment
 	rm -rf $(@D) $(@D).tmp
 	mkdir $(@D).tmp

@@ -43,6 +43,7 @@ dependencies:
   - python-duckdb=1.5.1
   - pytest=9.1.1
   - pytest-xdist=3.8.0
+  - seaweedfs=4.18
   - sqlalchemy=2.0.52
   - mypy=2.3.0
   - ruff=0.16.9

@@ -23,8 +23,9 @@ struct ClusterVersionRange {
   }
 };
 
-// A release that extends any format raises `max`. Release 0.3.0 has version 6, and 0.3.1 adds 7.
-inline constexpr ClusterVersionRange kSupportedVersions = {6, 7};
+// A release that extends any format raises `max`. Release 0.3.0 has version 6, 0.3.1 adds 7, and
+// 0.4.0 adds 8.
+inline constexpr ClusterVersionRange kSupportedVersions = {6, 8};
 // From this version on, data nodes learn of key updates, and store OriginStampRecords.
 inline constexpr uint32_t kOriginStampVersion = 7;
 // From this version on, a check of a disk can ask a data node which further nodes it knows.

@@ -1,4 +1,4 @@
-"""Clusters and backups of releases 0.1.0, 0.2.0, 0.2.1 and 0.3.0 open whole.
+"""Clusters and backups of releases 0.1.0, 0.2.0, 0.2.1, 0.3.0 and 0.3.1 open whole.
 
 The tests marked `previous_release` run $MPP_RELEASES_DIRECTORY/VERSION/build/bin/mppctl, which
 `make upgrade-test` builds.
@@ -26,7 +26,7 @@ from harness.shards import list_copy_counts
 # Release 0.1.0 wrote this backup of two nodes after store_tables(). Its password has no other use.
 BACKUP_ARCHIVE = Path(__file__).with_name("backup-0.1.0.tar.xz")
 RELEASES_WITHOUT_CLUSTER_VERSION = ["0.1.0", "0.2.0", "0.2.1"]
-RELEASES = [*RELEASES_WITHOUT_CLUSTER_VERSION, "0.3.0"]
+RELEASES = [*RELEASES_WITHOUT_CLUSTER_VERSION, "0.3.0", "0.3.1"]
 UNLOGGED_TABLES_BESIDE_PUBLICATION = """
     CREATE UNLOGGED TABLE kinds (id int PRIMARY KEY);
     CREATE UNLOGGED TABLE lookup (id int PRIMARY KEY REFERENCES kinds) USING heap;

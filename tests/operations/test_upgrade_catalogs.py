@@ -170,7 +170,7 @@ def test_release_0_3_0_is_upgraded_one_server_at_a_time(tmp_path, is_coordinator
             assert hosts.execute("SELECT count(*) FROM shipments") == [(20001 + index,)]
             if not is_coordinator_last:
                 assert hosts.execute(MAXIMUM_QUERIES[1]) == [("2025-05-05",)]
-        wait_until(lambda: hosts.execute("SELECT mpp.get_cluster_version()") == [(7,)])
+        wait_until(lambda: hosts.execute("SELECT mpp.get_cluster_version()") == [(8,)])
         wait_until(lambda: hosts.execute(STATE_QUERY) == [("valid",)])
         check_maximum(hosts, reads_view=True)
         hosts.coordinator.kill()

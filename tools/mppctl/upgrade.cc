@@ -112,6 +112,11 @@ constexpr char kPageCountRepairStatement[] = R"(
   END $$)";
 constexpr std::chrono::seconds kPageCountRepairTimeout{15};
 
+// Returns whether servers of the earlier `release` can run beside those of this one.
+bool is_rolling_upgrade_source(std::string_view release) {
+  return release == "0.3.0" || release == "0.3.1";
+}
+
 bool is_repairable_by_waiting(std::string_view message) {
   return !absl::StrContains(message, kPermanentConversionFailure);
 }
@@ -397,9 +402,9 @@ void install_extension(const Server& server, const ClusterConfig& config,
     execute_until_deadline(probe, "SELECT FROM pg_database", context.deadline);
     // A pending upgrade from format version 1 needs all databases, and checks that itself.
     visit_databases(config, server.get_node(), true, [&](Connection& connection) {
-      // The upgrade to that release has repaired the sequences.
+      // The upgrade to such a release has repaired the sequences.
       update_extension(connection, context.deadline,
-                       version == "0.3.0" ? "SELECT" : kSequenceRepairStatement);
+                       is_rolling_upgrade_source(*version) ? "SELECT" : kSequenceRepairStatement);
     });
   } else {
     for (const char* database : {"template1", "postgres"}) {
@@ -415,9 +420,9 @@ void update_promoted_coordinator(const ClusterConfig& config, const NodeConfig& 
                                  Clock::time_point deadline) {
   // Any database may be left over from a failed command, whichever version "postgres" has.
   visit_databases(config, node, true, [&](Connection& connection) {
-    if (connection.fetch_value(
-            "SELECT extversion FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'") != "0.3.0")
-      return;
+    const std::string version = connection.fetch_value(
+        "SELECT extversion FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'");
+    if (!is_rolling_upgrade_source(version)) return;
     update_extension(connection, deadline, "SELECT");
     // The next "mppctl start" of that server repeats this.
     try_repair_page_counts(connection);
