@@ -11,7 +11,7 @@ from harness.accounts import create_accounts, make_balance_query
 from harness.commands import get_mppctl_error
 from harness.hosts import Hosts
 
-VERSION = 7
+VERSION = 8
 VERSION_QUERY = "SELECT mpp.get_cluster_version()"
 
 
