@@ -10,6 +10,7 @@
 #include "common/cluster_version.h"
 #include "common/error.h"
 #include "common/shard.h"
+#include "engine/change_log/log_protocol.h"
 #include "transaction/epoch.h"
 #include "transaction/snapshot.h"
 
@@ -63,6 +64,9 @@ struct PrepareTransaction {
   TransactionContext transaction;
   std::vector<LedShard> led_shards;
   std::vector<FollowedShard> followed_shards;
+  // For the change log. They apply to `led_shards`, and the limit to their sum.
+  std::vector<ChangeCapture> captures;
+  uint32_t max_captured_row_count = 0;
 };
 
 struct ReplicaFailure {
@@ -75,6 +79,8 @@ struct PrepareTransactionReply {
   // The followed shards whose write set was lost or could not be applied. The transaction may
   // commit only after this node's replicas of them have been removed from the map.
   std::vector<ReplicaFailure> failed_replicas;
+  // One element for each of PrepareTransaction::captures.
+  std::vector<CapturedChanges> changes;
 };
 
 struct TransactionOutcome {

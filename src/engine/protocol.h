@@ -37,7 +37,9 @@ using ControlBody =
                  ReadSegmentBytesReply, ListLargeSegments, ListLargeSegmentsReply,
                  GetReplicaManifest, ReplicaManifest, RecoverReplica,
                  // write_protocol.h
-                 WriteShards, WriteShardsReply, CloneStorage, CloneStorageReply>;
+                 WriteShards, WriteShardsReply, CloneStorage, CloneStorageReply,
+                 // change_log/log_protocol.h
+                 DeliverLogEntries>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

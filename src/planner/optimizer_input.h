@@ -64,6 +64,8 @@ struct OptimizerOptions {
   bool avoids_group_pruning = false;
   // Set after kCopyLimitExceeded: the difference of a copy does not pass through a single node.
   bool avoids_relayed_differences = false;
+  // Set after kLogEntriesMissing.
+  bool avoids_change_log = false;
   // The result is written to a distributed table, which keeps no order.
   bool is_result_stored = false;
   // Null rules out cached broadcasts. With them, the caller must also start again after

@@ -71,6 +71,8 @@ struct DerivedTable {
   // False after a build under cluster version 6. Release 0.3.0 can store wrong rows, and no row
   // shows whether it has, so they answer no query.
   bool has_trusted_rows = false;
+  // While the storage table of a view is replicated: its distribution key if it stops being so.
+  std::vector<ColumnNumber> distribution_columns;
 };
 
 }  // namespace mpp

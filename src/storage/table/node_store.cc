@@ -348,7 +348,7 @@ std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transa
   if (reads.empty()) return gxids;
   check_coverage(transaction.snapshot);
   for (const TableRead& read : reads) {
-    const auto& [from_snapshot, to_snapshot] = read.versions;
+    const auto& [from_snapshot, to_snapshot, log_selection] = read.versions;
     const DistributedSnapshot& snapshot = to_snapshot ? *to_snapshot : transaction.snapshot;
     if (to_snapshot) check_coverage(*to_snapshot);
     if (from_snapshot) check_coverage(*from_snapshot);
@@ -374,7 +374,7 @@ std::shared_ptr<const TableSnapshot> NodeStore::capture_table(const TransactionC
                                                               const TableRead& read) {
   const auto snapshot = std::make_shared<TableSnapshot>();
   std::vector<uint64_t> content_ids;
-  const auto& [from_snapshot, to_snapshot] = read.versions;
+  const auto& [from_snapshot, to_snapshot, log_selection] = read.versions;
   const TransactionContext past_reader{.snapshot = to_snapshot.value_or(DistributedSnapshot())};
   const TransactionContext& reader = to_snapshot ? past_reader : transaction;
   for (const ShardReplica replica : read.replicas) {

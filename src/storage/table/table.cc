@@ -158,9 +158,14 @@ void Table::visit_written_segments(Gxid gxid, Visit visit) {
 }
 
 TableWrites Table::export_writes(Gxid gxid) {
-  TableWrites writes{.storage_id = get_id().storage_id,
-                     .locks = locks_.encode_locks(gxid),
-                     .clone_source_id = clone_source_id_};
+  TableWrites writes = export_row_changes(gxid);
+  writes.locks = locks_.encode_locks(gxid);
+  writes.clone_source_id = clone_source_id_;
+  return writes;
+}
+
+TableWrites Table::export_row_changes(Gxid gxid) {
+  TableWrites writes{.storage_id = get_id().storage_id};
   visit_written_segments(gxid, [&](SegmentId /*segment_id*/, const TableSegment& segment) {
     const RowVersions& versions = segment.versions;
     if (versions.get_owner() == gxid) {

@@ -61,6 +61,8 @@ class Table {
   // Returns nullopt if the table never held a committed row.
   [[nodiscard]] std::optional<TableImage> export_image() const;
   [[nodiscard]] TableWrites export_writes(Gxid gxid);
+  // Sets only the inserted, deleted and moved rows.
+  [[nodiscard]] TableWrites export_row_changes(Gxid gxid);
 
   void restore_table(RecordId record_id, const TableRecord& record);
   void restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSegment> stored,
