@@ -56,8 +56,12 @@ class RowHolder {
   virtual void spill_rows(const SpillDirectory& /*directory*/) {}
 };
 
+class BlockConsumer;
+
 class SourceReader : public RowHolder {
  public:
+  // Called before the first read() if the task's writer is a BlockConsumer.
+  virtual void set_block_consumer(BlockConsumer& /*consumer*/) {}
   // Should return within about a millisecond.
   virtual ReadResult read(Batch& batch) = 0;
 };

@@ -182,6 +182,22 @@ struct Aggregate {
   bool operator==(const Aggregate&) const = default;
 };
 
+// Lets an aggregation keep its groups in arrays that are indexed by `key`, and emit that key as
+// codes; see group_join/README.md. From cluster version 8.
+struct GroupJoin {
+  // One of the aggregation's keys. If there are others, it has no aggregates.
+  ColumnId key = 0;
+  // Aggregations with the same id and key type number their keys alike.
+  uint64_t key_space_id = 0;
+  // If set, the operator emits this kInt64 column instead of `key`. It may merge rows that differ
+  // only in `key`, and the column counts their keys that are not NULL.
+  std::optional<ColumnId> key_count_column;
+  // Whether it reads and stores the partial aggregates of blocks of rows in the segment cache.
+  bool caches_blocks = false;
+  // The arrays are used even where they save no time.
+  bool is_forced = false;
+};
+
 // Emits the keys and the aggregates. Without keys it emits exactly one row.
 struct AggregateOperator {
   std::vector<ColumnId> keys;
@@ -195,6 +211,8 @@ struct AggregateOperator {
   std::vector<std::vector<ColumnId>> grouping_sets;
   std::vector<ColumnId> set_keys;
   ColumnId set_index_column = 0;
+  // Never in the optimizer's input, and never with `is_partial`.
+  std::optional<GroupJoin> group_join;
 };
 
 // Emits every input row once per set. set_keys[i] is keys[i] if the set contains it, else NULL;

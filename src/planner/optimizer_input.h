@@ -80,6 +80,13 @@ struct OptimizerOptions {
   bool avoids_views = false;
 };
 
+// See group_joins.h.
+struct GroupJoinOptions {
+  bool is_enabled = false;
+  bool is_forced = false;
+  bool caches_blocks = false;
+};
+
 struct OptimizerInput {
   OptimizerOptions options;
   std::vector<TableInfo> tables;
@@ -98,6 +105,7 @@ struct OptimizerInput {
   // The lowest mpp.memory_limit of the data nodes.
   uint64_t node_memory_bytes = UINT64_MAX;
   SelectivityEstimator* estimator = nullptr;
+  GroupJoinOptions group_joins;
 };
 
 }  // namespace mpp

@@ -296,7 +296,8 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, const B
 
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,
                            absl::FunctionRef<Vector(size_t index)> get_column,
-                           std::span<const ColumnNumber> lookup_columns, ParallelRunner& runner) {
+                           std::span<const ColumnNumber> lookup_columns, ParallelRunner& runner,
+                           std::optional<ColumnNumber> grouping_column) {
   const bool is_small = row_count <= kMaxSmallRowCount;
   std::vector<std::string> encodings(column_numbers.size());
   std::vector<TypeId> type_ids(column_numbers.size());
@@ -307,7 +308,8 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_
     std::string bytes;
     // Growing by doubling would copy and fault in the bytes again. Unused pages are never touched.
     bytes.reserve(size_t{row_count} * 4);
-    encode_column(column, {!is_small, is_lookup_column}, bytes);
+    encode_column(column, {!is_small, is_lookup_column, column_numbers[index] == grouping_column},
+                  bytes);
     encodings[index] = std::move(bytes);
   });
   size_t max_byte_count = (encodings.size() + 2) * kMaxColumnEntryBytes;

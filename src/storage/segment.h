@@ -6,11 +6,13 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "common/vector.h"
+#include "storage/io/derived_objects.h"
 #include "storage/io/segment_cache.h"
 #include "storage/schema.h"
 
@@ -29,10 +31,12 @@ inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
                            std::span<const ColumnNumber> lookup_columns);
 // As above, with one column in memory for each thread of `runner`. Those threads call `get_column`
-// concurrently, once for each index. The bytes do not depend on `runner`.
+// concurrently, once for each index. The bytes do not depend on `runner`. For `grouping_column`,
+// see ColumnOptions::is_grouping_key.
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,
                            absl::FunctionRef<Vector(size_t index)> get_column,
-                           std::span<const ColumnNumber> lookup_columns, ParallelRunner& runner);
+                           std::span<const ColumnNumber> lookup_columns, ParallelRunner& runner,
+                           std::optional<ColumnNumber> grouping_column = std::nullopt);
 
 // Called with each error that shows a segment's file to be damaged, missing or unreadable.
 using DamageHandler = std::function<void(const Error&)>;
@@ -104,13 +108,17 @@ class Segment {
   [[nodiscard]] uint64_t get_scan_count() const {
     return scan_count_.load(std::memory_order_relaxed);
   }
+  [[nodiscard]] const DerivedObjects& get_derived_objects() const { return derived_objects_; }
 
  private:
+  static constexpr size_t kMaxDerivedObjectCount = 128;
+
   // These two make the kernel start reading what is not cached.
   virtual void prefetch_header() const {}
   virtual void prefetch_directories(std::span<const ColumnSchema> /*columns*/) const {}
 
   mutable std::atomic<uint64_t> scan_count_ = 0;
+  DerivedObjects derived_objects_{kMaxDerivedObjectCount};
 };
 
 }  // namespace mpp

@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "common/serialization.h"
+#include "execution/join/definition_writer.h"
 #include "storage/table/segment_builder.h"
 
 namespace mpp {
@@ -15,64 +16,6 @@ constexpr size_t kEntryOverheadBytes = 4096;
 constexpr size_t kMaxFingerprintedRowCount = size_t{1} << 20;
 constexpr size_t kMaxFingerprintCount = 1 << 14;
 constexpr size_t kMaxVersionCount = 2;
-
-// Serializes operators, with their columns numbered in the order of appearance.
-class DefinitionWriter {
- public:
-  explicit DefinitionWriter(std::string& output) : writer_(output) {}
-
-  void write_column(ColumnId column_id) { writer_.write(renumber_column(column_id)); }
-
-  // Returns the scan at the bottom, or null if the rows depend on more than its table.
-  const ScanOperator* write_subtree(const PlanNode& node) {
-    writer_.write(static_cast<uint8_t>(node.operation.index()));
-    if (const auto* scan = std::get_if<ScanOperator>(&node.operation)) {
-      writer_.write(std::pair(scan->get_capture_key(), scan->columns.size()));
-      for (const ScanColumn& column : scan->columns) {
-        write_column(column.column_id);
-        writer_.write(column.schema);
-      }
-      // The rows of a change scan or a difference have no content id.
-      const bool is_whole_table =
-          scan->sample_fraction >= 1 && !scan->versions.from_snapshot && !scan->difference;
-      return is_whole_table && write_expressions(scan->filters) ? scan : nullptr;
-    }
-    std::vector<Expression> expressions;
-    if (const auto* filter = std::get_if<FilterOperator>(&node.operation)) {
-      expressions = filter->filters;
-    } else if (const auto* project = std::get_if<ProjectOperator>(&node.operation)) {
-      for (const auto& [column_id, expression] : project->expressions) {
-        expressions.push_back(make_column(column_id, expression.type));
-        expressions.push_back(expression);
-      }
-    } else {
-      return nullptr;
-    }
-    return write_expressions(std::move(expressions)) ? write_subtree(node.children[0]) : nullptr;
-  }
-
- private:
-  ColumnId renumber_column(ColumnId column_id) {
-    return new_ids_.try_emplace(column_id, new_ids_.size()).first->second;
-  }
-
-  bool write_expressions(std::vector<Expression> expressions) {
-    bool is_cacheable = true;
-    for (Expression& root : expressions) {
-      visit_expression(root, [&](Expression& expression) {
-        is_cacheable = is_cacheable && expression.kind != ExpressionKind::kPostgresCall &&
-                       !expression.is_volatile;
-        if (expression.kind != ExpressionKind::kColumn) return;
-        expression.column_id = renumber_column(expression.column_id);
-      });
-    }
-    writer_.write(expressions);
-    return is_cacheable;
-  }
-
-  ByteWriter writer_;
-  absl::flat_hash_map<ColumnId, ColumnId> new_ids_;
-};
 
 // Row ids name immutable row versions, and are the same on all replicas of a shard. After a fence
 // they can name other rows, so the definition of a key with a fingerprint includes the fence.

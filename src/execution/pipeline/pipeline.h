@@ -45,6 +45,8 @@ class PipelineWriter : public SinkWriter {
  public:
   // Delivers what write() and finish() have queued. They are called only after kReady.
   virtual SinkState flush() { return SinkState::kReady; }
+  // Returns null unless the writer needs to know which rows of a segment its batches come from.
+  virtual BlockConsumer* get_block_consumer() { return nullptr; }
 };
 
 // The sink of a pipeline that emits no rows.

@@ -22,6 +22,8 @@ PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
       limiters_(pipeline.transform_factories.size() + 1),
       blocked_memory_(*slice.query.environment.memory_budget),
       row_counts_(pipeline.steps.size()) {
+  if (BlockConsumer* consumer = writer_->get_block_consumer())
+    reader_->set_block_consumer(*consumer);
   stages_.reserve(pipeline.transform_factories.size());
   for (const auto& create_transform : pipeline.transform_factories) {
     stages_.push_back(create_transform());

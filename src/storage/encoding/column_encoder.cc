@@ -35,6 +35,8 @@ struct Dictionary {
   Vector entries;
   // Has the NULLs and the layout of the column.
   Vector codes;
+  // The codes are never stored as linear blocks, which are smaller but slower to decode.
+  bool packs_codes = false;
 };
 
 // By the birthday bound, n draws from d distinct values repeat about n^2 / 2d times or more. Of
@@ -52,17 +54,16 @@ bool has_too_many_values(const Vector& flat, uint32_t max_entry_count) {
          (kPairCount / max_entry_count + kPairCount / flat.row_count) / 2;
 }
 
-// Returns whether the bounds of the row groups exclude most of them from a typical lookup.
+// Returns whether the bounds of the row groups exclude most of them from a typical lookup. Unless a
+// row group has sorted runs, the bounds of its first `sampled_row_count` rows are nearly its own.
 template <typename T>
-bool has_selective_bounds(const Vector& flat) {
+bool has_selective_bounds(const Vector& flat, uint32_t sampled_row_count = 64) {
   if (!has_order_keys(flat.type_id, flat.physical_type)) return false;
-  // The bounds of a few rows are nearly those of their row group.
-  constexpr uint32_t kSampledRowCount = 64;
   std::vector<T> buffer;
   IntegerRange bounds = kEmptyRange;
   double weighted_span = 0;
-  for (uint32_t row = 0; row + kSampledRowCount <= flat.row_count; row += kRowGroupRowCount) {
-    const auto values = get_non_null_values(flat, row, row + kSampledRowCount, buffer);
+  for (uint32_t row = 0; row + sampled_row_count <= flat.row_count; row += kRowGroupRowCount) {
+    const auto values = get_non_null_values(flat, row, row + sampled_row_count, buffer);
     if (values.empty()) continue;
     const IntegerRange group_bounds = compute_order_key_bounds(flat.type_id, values);
     weighted_span += static_cast<double>(get_span(group_bounds)) * kRowGroupRowCount;
@@ -220,8 +221,40 @@ bool has_wide_integers(const Vector& flat) {
   return bytes.size() * 8 > values.size() * kMaxNarrowBitWidth;
 }
 
+void sort_integer_entries(Dictionary& dictionary) {
+  const int64_t* entries = dictionary.entries.get_values<int64_t>();
+  std::vector<uint32_t> order(dictionary.entries.row_count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [entries](uint32_t code) { return entries[code]; });
+  std::vector<uint32_t> ranks(order.size());
+  for (uint32_t rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
+  for (int64_t& code :
+       std::span(dictionary.codes.get_values<int64_t>(), dictionary.codes.row_count))
+    code = ranks[code];
+  dictionary.entries = select_rows(dictionary.entries, order);
+}
+
+// See ColumnOptions::is_grouping_key. The order of the entries keeps runs of ascending keys.
+std::optional<Dictionary> try_build_key_dictionary(const Vector& flat) {
+  constexpr uint32_t kMinRowCount = 2 * kRowGroupRowCount;
+  // With fewer repetitions, joins and filters lose more on the codes than aggregations gain.
+  constexpr uint32_t kMinRowsPerEntry = 5;
+  const uint32_t max_entry_count =
+      std::min(kMaxLargeDictionaryEntryCount, flat.row_count / kMinRowsPerEntry);
+  if (flat.row_count < kMinRowCount || has_selective_bounds<int64_t>(flat, kRowGroupRowCount) ||
+      has_too_many_values<int64_t>(flat, max_entry_count)) {
+    return std::nullopt;
+  }
+  std::optional<Dictionary> dictionary = build_dictionary<int64_t>(flat, max_entry_count);
+  if (!dictionary) return std::nullopt;
+  sort_integer_entries(*dictionary);
+  dictionary->packs_codes = true;
+  return dictionary;
+}
+
 std::optional<Dictionary> choose_dictionary(const Vector& source, const Vector& flat,
-                                            bool is_lookup_column) {
+                                            ColumnOptions options) {
+  const bool is_lookup_column = options.is_lookup_column;
   if (flat.row_count < kMinSummarizedRowCount || flat.type_id == TypeId::kNumeric) {
     return std::nullopt;
   }
@@ -231,6 +264,9 @@ std::optional<Dictionary> choose_dictionary(const Vector& source, const Vector& 
     case PhysicalType::kInt128:
       return try_build_dictionary<Int128>(source, flat, is_lookup_column);
     case PhysicalType::kInt64:
+      if (options.is_grouping_key && !is_lookup_column) {
+        if (auto dictionary = try_build_key_dictionary(flat)) return dictionary;
+      }
       return has_wide_integers(flat) ? try_build_dictionary<int64_t>(source, flat, is_lookup_column)
                                      : std::nullopt;
     default:
@@ -306,6 +342,7 @@ class ColumnWriter {
         (dictionary != nullptr ? kHasDictionaryFlag : 0) | (index != nullptr ? kHasIndexFlag : 0)));
     if (flat.type_id == TypeId::kNumeric) directory_.push_back(static_cast<char>(flat.scale));
     if (dictionary != nullptr) {
+      packs_codes_ = dictionary->packs_codes;
       write_varint(dictionary->entries.row_count, directory_);
       write_nested_column(dictionary->entries);
     }
@@ -340,7 +377,8 @@ class ColumnWriter {
     if (values.size() < row_count) write_validity(flat.nulls.get(), row_count, data_);
     if (flat.display_scales) write_display_scales(flat, data_);
     if constexpr (std::is_same_v<T, int64_t>) {
-      write_range(encode_integers(values, data_), directory_);
+      write_range((packs_codes_ ? encode_packed_integers : encode_integers)(values, data_),
+                  directory_);
     } else {
       encode_values(values, data_);
       if (has_bounds_) write_range(compute_order_key_bounds(flat.type_id, values), directory_);
@@ -352,6 +390,7 @@ class ColumnWriter {
 
   const bool has_checksums_;
   bool has_bounds_ = false;
+  bool packs_codes_ = false;
   std::string directory_;
   std::string& data_;
 };
@@ -364,7 +403,7 @@ void encode_column(const Vector& column, ColumnOptions options, std::string& out
     return ColumnWriter(options.has_checksums, output).write_column(column, &*dictionary, nullptr);
   }
   const Vector flat = narrow_numeric(flatten_vector(column));
-  if (!dictionary) dictionary = choose_dictionary(column, flat, options.is_lookup_column);
+  if (!dictionary) dictionary = choose_dictionary(column, flat, options);
   std::optional<Vector> index;
   if (options.is_lookup_column && needs_index(flat)) index = build_index(flat);
   ColumnWriter(options.has_checksums, output)

@@ -29,6 +29,9 @@ struct ColumnOptions {
   // False if the checksum of the segment's header covers the column.
   bool has_checksums = true;
   bool is_lookup_column = false;
+  // Integers get an ascending dictionary if they repeat often, so that aggregations can index
+  // arrays by their codes.
+  bool is_grouping_key = false;
 };
 
 // Appends the encoding of `column`. Precondition: it has rows.

@@ -190,8 +190,8 @@ bool try_encode_runs(std::span<const uint64_t> codes, std::string& output) {
   return true;
 }
 
-void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds,
-                          std::string& output) {
+void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds, std::string& output,
+                          bool allows_linear_blocks = true) {
   if (bounds.min == bounds.max) return;
   uint64_t code_buffer[kRowGroupRowCount];
   const uint64_t divisor = compute_codes(values, bounds, code_buffer);
@@ -201,7 +201,7 @@ void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds,
   if (is_sequence(codes)) return output.push_back(static_cast<char>(Encoding::kSequence));
   if (try_encode_runs(codes, output)) return;
   output.push_back(static_cast<char>(Encoding::kPiecewiseLinear));
-  if (try_encode_piecewise_linear(codes, bit_width, output)) return;
+  if (allows_linear_blocks && try_encode_piecewise_linear(codes, bit_width, output)) return;
   output.back() = static_cast<char>(Encoding::kPacked);
   pack_codes(codes, bit_width, output);
 }
@@ -211,6 +211,12 @@ void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds,
 IntegerRange encode_integers(std::span<const int64_t> values, std::string& output) {
   const IntegerRange bounds = compute_bounds(values);
   encode_within_bounds(values, bounds, output);
+  return bounds;
+}
+
+IntegerRange encode_packed_integers(std::span<const int64_t> values, std::string& output) {
+  const IntegerRange bounds = compute_bounds(values);
+  encode_within_bounds(values, bounds, output, /*allows_linear_blocks=*/false);
   return bounds;
 }
 

@@ -13,6 +13,8 @@ namespace mpp {
 
 // Appends `values` without their bounds, which it returns. Precondition: `values` is not empty.
 IntegerRange encode_integers(std::span<const int64_t> values, std::string& output);
+// The same without the piecewise linear encoding.
+IntegerRange encode_packed_integers(std::span<const int64_t> values, std::string& output);
 // Appends the bounds and then the values.
 void encode_integers_with_bounds(std::span<const int64_t> values, std::string& output);
 
