@@ -70,11 +70,11 @@ void Connection::close(const std::string& reason) {
   callbacks_.on_close(reason);
 }
 
-bool Connection::is_retransmitting() {
+int Connection::count_retransmissions() {
   tcp_info state{};
   socklen_t size = sizeof state;
   getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &size);
-  return state.tcpi_retransmits >= 2;
+  return state.tcpi_retransmits + state.tcpi_probes;
 }
 
 Connection::Activity Connection::take_activity() {
@@ -147,7 +147,7 @@ void Connection::send(const FrameHeader& header, std::string payload) {
     } else {
       queue.back().tail = std::move(payload);
     }
-    send_activity_.has_sent_frame = true;
+    send_activity_.has_sent_frame |= header.kind != FrameKind::kHeartbeat;
     send_activity_.has_message_in_flight |= has_channel(header.kind);
     if (is_write_blocked_) return;
     // A sender may be waiting for credit.

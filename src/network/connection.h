@@ -30,6 +30,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   struct Activity {
     bool has_received_bytes = false;
+    // Other than a heartbeat.
     bool has_sent_frame = false;
     // A message was sent, or one is partly written or read.
     bool has_message_in_flight = false;
@@ -40,8 +41,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start();
   void close(const std::string& reason);
-  // Returns whether TCP has repeated a segment twice without an acknowledgement.
-  [[nodiscard]] bool is_retransmitting();
+  // Returns the retransmissions and window probes since TCP last received an acknowledgement.
+  [[nodiscard]] int count_retransmissions();
   // Returns what happened since the previous call.
   Activity take_activity();
 

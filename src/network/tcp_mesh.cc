@@ -19,9 +19,10 @@ using asio::ip::tcp;
 using std::chrono::milliseconds;
 
 constexpr auto kWithErrorCode = asio::as_tuple(use_awaitable);
-constexpr int kTicksPerTimeout = 8;
+constexpr int kTicksPerTimeout = SilenceTimer::kTicksPerTimeout;
+constexpr int kPingTickCount = 2;
 // Bytes that arrive this many ticks after a message was sent were not already in flight then.
-constexpr int kMinConfirmingTickCount = 2;
+constexpr int kMinConfirmingTickCount = 4;
 constexpr milliseconds kMinReconnectDelay{10};
 constexpr milliseconds kMaxCoordinatorReconnectDelay{100};
 constexpr milliseconds kMaxDataNodeReconnectDelay{500};
@@ -36,6 +37,16 @@ void configure_socket(tcp::socket& socket) {
   constexpr int kNotSentLowWatermarkOption = 25;  // TCP_NOTSENT_LOWAT; not in old C libraries.
   setsockopt(socket.native_handle(), IPPROTO_TCP, kNotSentLowWatermarkOption, &kUnsentBytes,
              sizeof kUnsentBytes);
+  // TCP doubles its retransmission timeout, so a link stays unused for up to as long as it was
+  // broken. Linux 6.15 can limit that. The limit alone would also make the kernel give up after
+  // 15 s instead of 15 minutes.
+  constexpr int kMaxRetransmissionTimeoutOption = 44;  // TCP_RTO_MAX_MS
+  constexpr int kMaxRetransmissionTimeoutMs = 1000;
+  constexpr int kKernelTimeoutMs = 15 * 60 * 1000;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
+             &kMaxRetransmissionTimeoutMs, sizeof kMaxRetransmissionTimeoutMs);
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kKernelTimeoutMs,
+             sizeof kKernelTimeoutMs);
 }
 
 }  // namespace
@@ -100,20 +111,27 @@ void TcpMesh::set_endpoints(const std::vector<Endpoint>& endpoints) {
 }
 
 bool TcpMesh::has_timed_out(NodeIndex node_index) const {
-  return peers_.at(node_index).silent_tick_count >= kTicksPerTimeout;
+  return peers_.at(node_index).silence.get_tick_count() >= kTicksPerTimeout;
+}
+
+milliseconds TcpMesh::get_silence(NodeIndex node_index) const {
+  const Peer& peer = node_index == kCoordinatorIndex ? peers_.back() : peers_.at(node_index);
+  return options_.peer_timeout * peer.silence.get_tick_count() / kTicksPerTimeout;
 }
 
 std::vector<NodeIndex> TcpMesh::list_unreachable_peers() const {
-  constexpr int kMinSilentTickCount = 3;
+  constexpr int kMinSilentTickCount = 6;
   std::vector<NodeIndex> node_indexes;
   for (const Peer& peer : peers_) {
     if (is_coordinator_link(peer) || peer.node_index == options_.node_index) continue;
     // Of two nodes without a connection, the one that dials reports the other. It may not know of
     // a timeout at the other end.
     const bool is_unreachable =
-        peer.connection ? peer.silent_tick_count >= kMinSilentTickCount ||
-                              (peer.unconfirmed_tick_count && peer.connection->is_retransmitting())
-                        : peer.node_index < options_.node_index || has_timed_out(peer.node_index);
+        peer.connection
+            ? peer.silence.get_tick_count() >= kMinSilentTickCount ||
+                  (peer.unconfirmed_tick_count &&
+                   peer.connection->count_retransmissions() >= SilenceTimer::kMinLossCount)
+            : peer.node_index < options_.node_index || has_timed_out(peer.node_index);
     if (is_unreachable) node_indexes.push_back(peer.node_index);
   }
   return node_indexes;
@@ -325,7 +343,7 @@ void TcpMesh::install_connection(Socket socket, HandshakeResult handshake) {
       send_frame(*connection, std::move(message));
     }
   }
-  peer.silent_tick_count = 0;
+  peer.silence = {};
   peer.unconfirmed_tick_count.reset();
   peer.holding_tick_count = 0;
   if (callbacks_.on_connect) callbacks_.on_connect(peer.node_index);
@@ -365,8 +383,11 @@ asio::awaitable<void> TcpMesh::run_ticks() {
 void TcpMesh::check_connection(Peer& peer) {
   const Connection::Activity activity = peer.connection->take_activity();
   const bool is_answer_expected = is_coordinator_link(peer) || peer.unconfirmed_tick_count;
-  peer.silent_tick_count =
-      is_answer_expected && !activity.has_received_bytes ? peer.silent_tick_count + 1 : 0;
+  if (is_answer_expected && !activity.has_received_bytes) {
+    peer.silence.add_tick(peer.connection->count_retransmissions());
+  } else {
+    peer.silence = {};
+  }
   if (activity.has_message_in_flight) {
     peer.unconfirmed_tick_count = 0;
   } else if (peer.unconfirmed_tick_count &&
@@ -374,12 +395,12 @@ void TcpMesh::check_connection(Peer& peer) {
              activity.has_received_bytes) {
     peer.unconfirmed_tick_count.reset();
   }
-  if (peer.silent_tick_count >= kTicksPerTimeout) {
+  if (peer.silence.is_expired()) {
     disconnect(peer.node_index, fmt::format("nothing was received for mpp.peer_timeout ({} ms)",
                                             options_.peer_timeout.count()));
   } else if (is_coordinator_link(peer)) {
     if (!activity.has_sent_frame) peer.connection->send({.kind = FrameKind::kHeartbeat}, {});
-  } else if (peer.silent_tick_count == 1) {
+  } else if (peer.silence.get_tick_count() == kPingTickCount) {
     peer.connection->send({.kind = FrameKind::kPing}, {});
   }
 }

@@ -13,6 +13,7 @@
 #include "network/connection.h"
 #include "network/handshake.h"
 #include "network/mesh.h"
+#include "network/silence_timer.h"
 
 namespace mpp {
 
@@ -42,6 +43,9 @@ class TcpMesh : public Mesh {
   void set_endpoints(const std::vector<Endpoint>& endpoints);
   // Whether the node's last connection was closed for its silence. For the network thread.
   [[nodiscard]] bool has_timed_out(NodeIndex node_index) const;
+  // Returns for how long an expected answer has been missing, rounded down to a sixteenth of
+  // peer_timeout. For the network thread.
+  [[nodiscard]] std::chrono::milliseconds get_silence(NodeIndex node_index) const;
   // Returns the data nodes that are not connected, or seem not to receive this node's messages. For
   // the network thread.
   [[nodiscard]] std::vector<NodeIndex> list_unreachable_peers() const;
@@ -73,7 +77,7 @@ class TcpMesh : public Mesh {
     std::optional<Endpoint> endpoint;
     // Whether keep_connected() is running for the peer.
     bool is_dialing = false;
-    int silent_tick_count = 0;
+    SilenceTimer silence;
     int holding_tick_count = 0;
     // The ticks since the last message was sent, until the peer is known to have been reachable
     // later.

@@ -104,7 +104,7 @@ void define_cluster_settings() {
                  "replicas; 0 for never.",
                  &slow_flush_latency_ms, 80, 0, GUC_UNIT_MS);
   define_integer("mpp.repair_delay",
-                 "Time after which a lost node's shards are copied to other nodes.",
+                 "Time after which a lost or slow node's shards are copied to other nodes.",
                  &repair_delay_ms, 60000, 100, GUC_UNIT_MS);
   define_integer("mpp.failover_delay",
                  "Time after which commits go on without a disconnected node.", &failover_delay_ms,

@@ -7,7 +7,8 @@ from harness.shards import list_copy_counts, list_shards
 
 
 def test_node_that_pauses_repeatedly_is_evicted(start_cluster):
-    cluster = start_cluster(3, {"mpp.peer_timeout": "60s", "fsync": "off"}, has_mirrors=True)
+    settings = {"mpp.peer_timeout": "60s", "mpp.repair_delay": "5s", "fsync": "off"}
+    cluster = start_cluster(3, settings, has_mirrors=True)
     cluster.execute("CREATE TABLE scans AS SELECT generate_series(1, 1000) AS id")
     node = cluster.data_nodes[1]
 

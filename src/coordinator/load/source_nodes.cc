@@ -7,6 +7,8 @@
 #include <set>
 
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/vote_collector.h"
+#include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/load/program_outputs.h"
 #include "execution/load/external_stream.h"
@@ -34,6 +36,18 @@ void check_source_node(NodeIndex node_index) {
                 "COPY with ON_NODES needs every data node, because each has a part of the data.",
                 "Start the node, or copy the data without ON_NODES.");
   }
+}
+
+// Beside a cut link, the session parses and routes all rows of an import, even after the link's
+// repair. Waiting for the end of a short fault costs far less.
+void wait_for_short_partitions() {
+  const auto is_recently_cut_off = [](const ReadRouting::Node& node) {
+    return node.is_cut_off &&
+           std::chrono::steady_clock::now() < node.avoided_since.load() + get_peer_timeout();
+  };
+  const auto nodes = std::span(get_read_routing().nodes).first(get_node_count());
+  for (FailoverWait wait; std::ranges::any_of(nodes, is_recently_cut_off) && !wait.has_timed_out();)
+    FailoverWait::wait_for_next_poll();
 }
 
 // commit_pause.cc and shard_functions.cc use the subobjects 0 and 1.
@@ -95,6 +109,7 @@ std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
 
 std::vector<CopySource> assign_import_sources(std::string_view text, bool is_program,
                                               std::optional<int> input_count) {
+  wait_for_short_partitions();
   std::vector<CopySource> sources = assign_sources(text, is_program);
   if (input_count && *input_count != std::ssize(sources)) {
     throw Error(

@@ -35,6 +35,8 @@ struct NodeConnection {
   bool is_stopping = false;
   // The round trip of the latest request that needed a flush, or its age if that is longer.
   ControlTime flush_latency{};
+  // Not even heartbeats arrive, so `flush_latency` does not measure the disk.
+  bool is_silent = false;
   // The node's probes take far longer than those of the others.
   bool has_slow_network = false;
   // The node cannot reach another data node, and is the one of the two that reads avoid.
@@ -58,8 +60,11 @@ struct ControlOptions {
   ControlTime repair_delay{60000};
   // The flush latency from which a node can count as slow; 0 if none does.
   ControlTime slow_flush_latency{80};
-  // The flush latency from which a slow node's replicas are removed without a handover.
-  ControlTime stall_timeout{5000};
+  // The network's timeout. No shorter fault may fail a transaction. A node whose flush lasts longer
+  // loses its replicas without a handover.
+  ControlTime peer_timeout{5000};
+  // The shards of an evicted node are moved when it has remained slow for this long.
+  ControlTime slow_node_delay{};
 
   bool operator==(const ControlOptions&) const = default;
 };

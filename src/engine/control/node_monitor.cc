@@ -39,6 +39,17 @@ constexpr ControlTime kMinReadmissionDelay{30000};
 constexpr ControlTime kMinPartitionReadmissionDelay{3000};
 constexpr int kMaxReadmissionDoublingCount = 6;
 constexpr ControlTime kEvictionMemoryTime{600000};
+// The reports of a broken link continue until TCP's next retransmission, so for up to this multiple
+// of the fault's duration.
+constexpr int kPartitionTimeoutFactor = 2;
+
+// Lets `timer` grow at `rate` during a fault, and shrink at twice the normal rate otherwise.
+// Returns whether it has reached `limit` during a fault.
+bool advance_fault_timer(ControlTime& timer, bool is_faulty, ControlTime elapsed, ControlTime limit,
+                         int rate = 1) {
+  timer = std::clamp(timer + (is_faulty ? rate : -2) * elapsed, ControlTime(), limit);
+  return is_faulty && timer == limit;
+}
 
 }  // namespace
 
@@ -75,7 +86,8 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     Poll& poll = polls_[index];
-    if ((!node.connection.is_up || node.is_evicted || node.report.is_unwritable) &&
+    if ((!node.connection.is_up || node.is_slow || node.is_cut_off() ||
+         node.report.is_unwritable) &&
         minority_time_ != now)
       node.repair_timer += elapsed_;
     // The fault that disconnected a node may have affected others too, so their earlier reports no
@@ -121,6 +133,16 @@ bool NodeMonitor::may_evict_node(NodeIndex node_index, const ControlOptions& opt
          evicted_count * kNodesPerSlowEviction < evicted_count + usable_count;
 }
 
+ControlTime NodeMonitor::track_disk_latency(NodeIndex node_index) {
+  LatencyHistory& history = latency_histories_[node_index];
+  const NodeConnection& connection = nodes_[node_index].connection;
+  const ControlTime latency = connection.flush_latency;
+  // The latency falls when the next request is answered.
+  if (latency < std::exchange(history.previous_flush_latency, latency)) history.silent_time = {};
+  if (connection.is_silent) history.silent_time += elapsed_;
+  return latency - history.silent_time;
+}
+
 bool NodeMonitor::track_pauses(NodeIndex node_index, bool is_delaying_commits) {
   LatencyHistory& history = latency_histories_[node_index];
   const Poll& poll = polls_[node_index];
@@ -150,7 +172,7 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
                                 ? ControlTime::max()
                                 : std::max(options.slow_flush_latency, kSlowLatencyFactor * median);
   const ControlTime stall_limit =
-      std::max({options.stall_timeout, options.slow_flush_latency, kStallLatencyFactor * median});
+      std::max({options.peer_timeout, options.slow_flush_latency, kStallLatencyFactor * median});
   // The stopping node may have the only replica of the shards that it shared with an evicted one.
   const bool is_any_node_stopping =
       std::ranges::any_of(nodes_, [](const Node& node) { return node.connection.is_stopping; });
@@ -158,7 +180,10 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
     Node& node = nodes_[index];
     LatencyHistory& history = latency_histories_[index];
     const NodeConnection& connection = node.connection;
-    node.is_stalled = node.is_answering() && connection.flush_latency > stall_limit;
+    node.is_stalled = track_disk_latency(index) > stall_limit && node.is_answering();
+    node.has_lasting_partition =
+        advance_fault_timer(history.partition_time, connection.is_partitioned, elapsed_,
+                            kPartitionTimeoutFactor * options.peer_timeout);
     if (!connection.has_slow_network) {
       history.network_excuse_end = {};
     } else if (is_transferring(index)) {
@@ -176,14 +201,14 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
         is_intermittent || (has_recent_report(index) && median <= kMaxMedianLatency &&
                             (connection.is_partitioned || has_high_latency));
     // A partition stops every write that spans all nodes, so it takes only half the delay.
-    const int rate = !is_slow ? -2 : connection.is_partitioned ? 2 : 1;
-    history.slow_time =
-        std::clamp(history.slow_time + rate * elapsed_, ControlTime(), kEvictionDelay);
-    if ((history.slow_time == kEvictionDelay || is_intermittent) && !node.is_evicted &&
-        !is_any_node_stopping && may_evict_node(index, options) && is_redundant(index)) {
+    const bool is_due = advance_fault_timer(history.slow_time, is_slow, elapsed_, kEvictionDelay,
+                                            connection.is_partitioned ? 2 : 1);
+    if ((is_due || is_intermittent) && !node.is_evicted && !is_any_node_stopping &&
+        may_evict_node(index, options) && is_redundant(index)) {
       node.is_evicted = true;
       if (now_ > history.readmission_time + kEvictionMemoryTime) history.eviction_count = 0;
       ++history.eviction_count;
+      history.evicted_slow_time = {};
     }
     if (!node.is_evicted) continue;
     if (is_slow) {
@@ -193,7 +218,12 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
       history.readmission_time = now_ + delay;
     }
     node.is_evicted = now_ < history.readmission_time && !is_any_node_stopping;
-    node.is_slow = node.is_evicted && (node.is_slow || (is_slow && !connection.is_partitioned));
+    // A node that was only busy recovers without its leaderships, and its data stays.
+    const bool is_still_slow =
+        (is_slow || history.pause_count >= kMinPauseCount) && !connection.is_partitioned;
+    const bool has_remained_slow = advance_fault_timer(history.evicted_slow_time, is_still_slow,
+                                                       elapsed_, options.slow_node_delay);
+    node.is_slow = node.is_evicted && (node.is_slow || has_remained_slow);
   }
 }
 

@@ -23,13 +23,15 @@ class NodeMonitor {
     ReplicaId report_map_version = 0;
     // When the node was first seen to be down.
     ControlTime down_time{};
-    // The duration of the current outage, eviction or unwritable disk, less the time in which most
-    // nodes were down.
+    // The duration of the current outage, partition, lasting slowness or unwritable disk, less the
+    // time in which most nodes were down.
     ControlTime repair_timer{};
     // The node is slow or cannot reach a peer, so it gives up its leaderships and gets no replica.
     bool is_evicted = false;
-    // It is evicted because every commit waits for its disk or link, so its shards are moved.
+    // Commits have kept waiting for its disk or link after its eviction, so its shards are moved.
     bool is_slow = false;
+    // Its partition has outlasted the network's timeout, so its open writers need not be awaited.
+    bool has_lasting_partition = false;
     // The node answers, but its disk hangs, so its transactions cannot end.
     bool is_stalled = false;
 
@@ -84,6 +86,13 @@ class NodeMonitor {
   struct LatencyHistory {
     // Grows while the node is slow, and shrinks twice as fast otherwise.
     ControlTime slow_time{};
+    // The same since the eviction.
+    ControlTime evicted_slow_time{};
+    // The same for a partition.
+    ControlTime partition_time{};
+    // The part of the current flush latency in which the node was silent.
+    ControlTime silent_time{};
+    ControlTime previous_flush_latency{};
     ControlTime readmission_time{};
     // Until then, a transfer may be the cause of NodeConnection::has_slow_network.
     ControlTime network_excuse_end{};
@@ -94,6 +103,8 @@ class NodeMonitor {
     bool is_paused = false;
   };
 
+  // Returns the node's flush latency, less the time in which it was silent.
+  ControlTime track_disk_latency(NodeIndex node_index);
   // Counts the node's pauses, and returns whether it pauses repeatedly. A pause counts only with
   // `is_delaying_commits`.
   bool track_pauses(NodeIndex node_index, bool is_delaying_commits);

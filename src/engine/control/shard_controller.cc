@@ -558,11 +558,12 @@ void ShardController::start_leader_change(const Shard& shard) {
       jobs_.has_job(JobKind::kLeaderChange, shard.id) || jobs_.has_job(JobKind::kSplit, shard.id)) {
     return;
   }
+  const NodeMonitor::Node& old_leader = monitor_.get_node(shard.get_leader_node());
   jobs_.start_job({.kind = JobKind::kLeaderChange,
                    .shard_id = shard.id,
                    .node_index = *leader,
                    .sources = {*shard.find_replica(*leader)},
-                   .is_urgent = monitor_.get_node(shard.get_leader_node()).is_evicted});
+                   .is_urgent = old_leader.is_slow || old_leader.is_cut_off()});
 }
 
 void ShardController::remove_surplus_replicas(const Shard& shard) {

@@ -26,7 +26,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
                has_reported(shard.id, other);
       });
     } else if (node.is_stalled) {
-      remove_if_other("its disk hangs, or the node is silent", [&](ReplicaLocation other) {
+      remove_if_other("its disk hangs", [&](ReplicaLocation other) {
         return can_take_over(shard, other) &&
                monitor_.try_confirm_removal(shard.id, replica, other);
       });
@@ -67,10 +67,12 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
 }
 
 // A write that spans all leaders fails as long as two of them cannot reach each other, so this
-// change does not wait for the open transactions, and fails them. The former leader stays listed
+// change does not wait for the open transactions, and fails them. Until the partition has lasted,
+// start_leader_change() tries the same without failing any. The former leader stays listed
 // until it misses a vote, because it may well reach the new one.
 void ShardController::replace_cut_off_leader(const Shard& shard) {
-  if (!monitor_.get_node(shard.get_leader_node()).is_cut_off()) return;
+  const NodeMonitor::Node& leader = monitor_.get_node(shard.get_leader_node());
+  if (!leader.is_cut_off() || !leader.has_lasting_partition) return;
   const auto follower = std::ranges::find_if(shard.replicas, [&](ReplicaLocation replica) {
     return can_take_over(shard, replica) &&
            !monitor_.get_node(replica.node_index).connection.is_partitioned;

@@ -338,6 +338,66 @@ TEST(ShardControllerTest, SlowNodesAreReplacedUntilTheyRecover) {
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, SlowNodeLosesItsReplicasOnlyIfItRemainsSlow) {
+  ModelCluster cluster(8, 2);
+  cluster.options.slow_node_delay = 60s;
+  ASSERT_TRUE(cluster.controller->try_set_options(cluster.options));
+  // The later evictions outlast the repair delay.
+  for (int count = 0; count < 4; ++count) {
+    cluster.nodes[1].connection.flush_latency = 400ms;
+    cluster.run_with_all_copies(50s);
+    EXPECT_EQ(cluster.count_leaderships(1), 0);
+    cluster.nodes[1].connection.flush_latency = 5ms;
+    cluster.run_with_all_copies(250s);
+    cluster.expect_balanced();
+  }
+  EXPECT_TRUE(cluster.copy_counts_by_source.empty());
+  cluster.nodes[1].connection.flush_latency = 400ms;
+  cluster.run_with_all_copies(80s);
+  EXPECT_EQ(cluster.count_replicas(1), 0);
+}
+
+TEST(ShardControllerTest, RepeatedPausesMoveReplicasOnlyIfTheyContinue) {
+  ModelCluster cluster(4, 2);
+  cluster.options.slow_node_delay = 60s;
+  ASSERT_TRUE(cluster.controller->try_set_options(cluster.options));
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_TRUE(count > 7 || cluster.count_replicas(1) == 8) << "count=" << count;
+    cluster.pause_node(1, 3s);
+    cluster.run_with_all_copies(7s);
+  }
+  EXPECT_EQ(cluster.count_replicas(1), 0);
+}
+
+TEST(ShardControllerTest, OpenWriterKeepsItsLeaderUntilAPartitionHasLasted) {
+  ModelCluster cluster(4, 2);
+  cluster.has_open_writer = true;
+  NodeConnection& connection = cluster.nodes[0].connection;
+  for (const ControlTime duration : {3s, 9s, 9s, 11s}) {
+    EXPECT_EQ(cluster.count_leaderships(0), 4);
+    connection.is_partitioned = connection.is_partition_suspected = true;
+    cluster.run_with_all_copies(duration);
+    connection.is_partitioned = connection.is_partition_suspected = false;
+    cluster.run_with_all_copies(5s);
+  }
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
+}
+
+TEST(ShardControllerTest, SilenceDoesNotCountAsAHangingDisk) {
+  ModelCluster cluster(4, 2);
+  NodeConnection& connection = cluster.nodes[0].connection;
+  connection.is_silent = true;
+  cluster.pause_node(0, 6500ms);
+  connection.is_silent = false;
+  connection.flush_latency = 6500ms;
+  cluster.run_with_all_copies(1s);
+  connection.flush_latency = 5ms;
+  cluster.run_with_all_copies(1s);
+  connection.flush_latency = 6s;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_replicas(0), 0);
+}
+
 TEST(ShardControllerTest, SlowNodeKeepsTheReplicasThatNoOtherNodeCanTake) {
   ModelCluster cluster(4, 2);
   for (const NodeIndex index : {1, 2, 3}) cluster.options.nodes[index].zone = "west";

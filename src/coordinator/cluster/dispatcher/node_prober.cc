@@ -119,6 +119,7 @@ bool NodeProber::detect_failures(double now) {
     node.round_trip_seconds = detector_.get_round_trip_time(index);
     node.is_partition_suspected = detector_.is_partition_suspected(index);
     node.is_cut_off = detector_.is_cut_off(index);
+    node.is_silent = mesh_.get_silence(index) > get_peer_timeout() / 10;
     // A partition leads to an eviction, which must not rest on one old reply.
     if (node.is_partition_suspected) last_read_time_ = now;
     if (node.avoidance_reason == reason) continue;

@@ -32,7 +32,8 @@ constexpr std::chrono::milliseconds kMaxStepDuration{250};
 
 ControlOptions make_options(std::vector<ClusterNode> nodes) {
   return {std::move(nodes),   get_target_copy_count(),  get_failover_delay(),
-          get_repair_delay(), get_slow_flush_latency(), get_peer_timeout()};
+          get_repair_delay(), get_slow_flush_latency(), get_peer_timeout(),
+          get_repair_delay()};
 }
 
 }  // namespace
@@ -190,6 +191,7 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
           .has_empty_disk = supervisor_.has_empty_disk(node_index),
           .is_stopping = last_step_time_ < stop_deadline.load(),
           .flush_latency = status.flush_latency,
+          .is_silent = routing.is_silent,
           .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
           .is_partitioned = reason == AvoidanceReason::kPartitioned,
           .is_partition_suspected = routing.is_partition_suspected,

@@ -21,6 +21,8 @@ struct ReadRouting {
     std::atomic<bool> is_partition_suspected = false;
     // See FailureDetector::is_cut_off().
     std::atomic<bool> is_cut_off = false;
+    // The node's connection has delivered no bytes for a while, not even a heartbeat.
+    std::atomic<bool> is_silent = false;
     // When a read last failed on a damaged file of the node. Written by the sessions.
     std::atomic<std::chrono::steady_clock::time_point> damage_time;
     // The time that the node needs for a read, relative to the median node.
