@@ -25,6 +25,7 @@ from bench.loading import DIALECTS, LoadOptions, load_warehouse
 from bench.main_job.driver import run_main_job
 from bench.main_job.history import JobOptions
 from bench.modifications import ModificationOptions, compare_modifications
+from bench.subscription import SubscriptionOptions, measure_subscription
 from bench.workload import REPOSITORY_DIRECTORY, WORKLOADS, read_reports
 
 # Each entry has the flag, the field of the options class, the minimum and the description.
@@ -145,6 +146,13 @@ def make_parser() -> argparse.ArgumentParser:
     add_command(commands, "key-access", compare_key_access, KeyAccessOptions, KEY_ACCESS_OPTIONS)
     add_command(
         commands, "modifications", compare_modifications, ModificationOptions, [REPEAT_OPTION]
+    )
+    add_command(
+        commands,
+        "subscription",
+        measure_subscription,
+        SubscriptionOptions,
+        [("--transactions", "transaction_count", 1, "size of each backlog")],
     )
     demo = commands.add_parser("demo", help="Starts a cluster and runs a short main job.")
     demo.set_defaults(run=run_demo)

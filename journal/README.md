@@ -16,6 +16,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Restoring a dump of plain PostgreSQL](restoring-dumps.md)
 - [Recovery on a full disk](full-disk-recovery.md)
 - [Logical replication](logical-replication.md)
+- [Applying subscriptions in batches](subscription-batches.md)
 - [Limits on one query's memory, disk and planning time](resource-limits.md)
 
 ## Transactions and replication

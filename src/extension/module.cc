@@ -2,6 +2,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/ddl/subscriptions.h"
 #include "coordinator/failover/failover_worker.h"
+#include "coordinator/subscription/batched_stream.h"
 #include "datanode/datanode.h"
 #include "datanode/segment_log.h"
 #include "postgres/copy_fence.h"
@@ -31,6 +32,7 @@ void _PG_init() {
     mpp::initialize_statements();
     mpp::initialize_coordinator_failover();
     mpp::disable_parallel_apply();
+    mpp::install_subscription_batches();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
   } else {
