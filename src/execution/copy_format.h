@@ -72,6 +72,10 @@ struct CopySource {
   std::vector<std::string> output_paths;
   // An import uses only the compression.
   FileEncoding encoding;
+  // These need cluster version 8. The first is set if `text` is a URL.
+  std::optional<StoreAccess> store_access;
+  // The version that an import must find.
+  std::optional<InputFile> listed_file;
 };
 
 // Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.

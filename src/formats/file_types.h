@@ -14,7 +14,34 @@ namespace mpp {
 // kPostgres stands for text, csv and binary.
 enum class FileFormat : uint8_t { kPostgres, kParquet, kJsonLines };
 
-enum class Compression : uint8_t { kNone, kGzip, kZstd, kSnappy };
+// kBzip2 needs cluster version 8, and can only be read.
+enum class Compression : uint8_t { kNone, kGzip, kZstd, kSnappy, kBzip2 };
+
+// A file or an object, as it was at its listing.
+struct InputFile {
+  std::string path;
+  uint64_t byte_count = 0;
+  int64_t modification_time_ns = 0;
+  // 0 for an object.
+  uint64_t inode = 0;
+
+  bool operator==(const InputFile&) const = default;
+};
+
+// How to reach an S3-compatible store. It must appear in no message.
+struct StoreAccess {
+  // With its scheme. Empty for AWS.
+  std::string endpoint;
+  std::string region = "us-east-1";
+  // Empty for the system's certificates.
+  std::string ca_file;
+  // Of one request.
+  uint32_t max_attempt_count = 10;
+  // Without keys, the requests are anonymous.
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;
+};
 
 // The column types for which a Parquet or JSON value has another spelling than its default one,
 // or needs a certain type. kDate includes the timestamps. Those from kReal on, and a decimal_point
@@ -42,6 +69,8 @@ struct TargetColumn {
   std::optional<int> scale;
   // That of money depends on lc_monetary.
   std::string decimal_point = ".";
+  // Whether the column is NULL for a Parquet file that lacks it. Needs cluster version 8.
+  bool is_optional = false;
 };
 
 struct OutputColumn {
@@ -53,6 +82,8 @@ struct OutputColumn {
   int scale = 0;
   // The text is a JSON value.
   bool is_json = false;
+  // The fields above describe the elements of an array. Needs cluster version 8.
+  bool is_list = false;
 };
 
 // How COPY TO turns rows into the bytes of a file.
