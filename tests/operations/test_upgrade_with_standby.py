@@ -54,14 +54,14 @@ def test_standby_is_attached_to_a_previous_coordinator(hosts, previous_directory
     hosts.run("attach-standby", hosts.standby, "--timeout=60")
     hosts.wait_for_attachment()
     restart_server(hosts, hosts.coordinator, BIN_DIRECTORY)
-    wait_for_version(hosts, 7)
+    wait_for_version(hosts, 8)
     assert hosts.fetch_balance() == 0
 
 
 def test_previous_standby_is_not_promoted_under_the_new_version(hosts, previous_directory):
     for node in (hosts.standby, hosts.coordinator):
         restart_server(hosts, node, BIN_DIRECTORY)
-    wait_for_version(hosts, 7)
+    wait_for_version(hosts, 8)
     restart_server(hosts, hosts.standby, previous_directory)
     hosts.wait_for_state("detached", hosts.standby)
     hosts.wait_for_state("attaching")
