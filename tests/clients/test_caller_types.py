@@ -6,10 +6,9 @@ from psycopg import errors
 from harness.oracle import capture_outcome
 
 PASSWORD = "password"
-# The worker of an index check discards notices, so only a failure shows a call in that process.
+# An index check discards notices, so only a failure shows a call.
 REJECT_HIDDEN_VALUE = """
-    IF value LIKE '%hidden%' AND current_setting('test.is_duplicate', true) IS DISTINCT FROM 'on'
-    THEN RAISE 'received %', value; END IF"""
+    IF value LIKE '%hidden%' THEN RAISE 'received %', value; END IF"""
 RECORDING_DOMAIN = f"""
     CREATE FUNCTION pg_temp.report_call(value pg_catalog.text) RETURNS bool LANGUAGE plpgsql
         AS $$ BEGIN RAISE INFO '% %', current_user, value; {REJECT_HIDDEN_VALUE};
@@ -82,7 +81,8 @@ def test_index_check_passes_no_hidden_value_to_the_caller(cluster, options):
         CREATE UNIQUE INDEX ON users (normalize_text(email));
         INSERT INTO users VALUES ('hidden')""")
     session, calls = open_analyst_session(cluster)
-    session.execute("INSERT INTO public.users VALUES ('new')")
+    outcome = capture_outcome(session, "INSERT INTO public.users VALUES ('new')")
+    assert outcome.sqlstate == (None if options == "USING heap" else "42501")
     assert [call for call in calls if "hidden" in call] == []
 
 
@@ -106,8 +106,11 @@ def test_index_check_reveals_no_value_in_the_error_of_a_cached_type(cluster):
                 SET search_path = analyst, pg_catalog, public, pg_temp;
                 SELECT {function}('(x)'); {change}""")
             error = capture_outcome(session, f"INSERT INTO {table} VALUES ('(x)')").error
-            # The type fails for every value but '(x)'.
-            assert error is None, (definition, table, change)
+            assert error.sqlstate == "42501" and "hidden" not in str(error), (
+                definition,
+                table,
+                change,
+            )
             session.execute("ROLLBACK")
 
 
@@ -115,7 +118,8 @@ def test_index_check_accepts_a_role_with_its_own_tables_and_types(cluster):
     cluster.execute("""
         CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO analyst;
         CREATE TABLE logins (email text) WITH (mpp.replicated); GRANT INSERT ON logins TO analyst;
-        CREATE UNIQUE INDEX ON users (normalize_text(email)); INSERT INTO users VALUES ('used');
+        CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE RETURN lower(input);
+        CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('used');
         CREATE UNIQUE INDEX ON logins (lower(email)); INSERT INTO logins VALUES ('used')""")
     session = cluster.connect(user="analyst", password=PASSWORD)
     for table, definition in [
@@ -168,15 +172,8 @@ def test_index_check_passes_no_hidden_value_to_another_role(cluster, owner):
         assert notices
         if is_renamed:
             author.execute(f"ALTER DOMAIN {owner}.text RENAME TO renamed_text")
-        duplicate = "SET LOCAL test.is_duplicate = on; INSERT INTO users VALUES ('hidden')"
-        assert capture_outcome(session, duplicate).sqlstate == ("23505" if is_renamed else "42501")
         notices.clear()
-        session.execute("BEGIN")
-        sqlstates = [
-            capture_outcome(session, "INSERT INTO users VALUES ('new')").sqlstate for _ in range(2)
-        ]
-        session.execute("ROLLBACK")
-        assert sqlstates == ([None, "23505"] if is_renamed else ["42501", "25P02"])
+        assert capture_outcome(session, "INSERT INTO users VALUES ('new')").sqlstate == "42501"
         assert "hidden" not in str(notices), (owner, definition, is_renamed)
         author.execute(f"""
             DROP DOMAIN IF EXISTS {owner}.text, {owner}.renamed_text;
@@ -189,8 +186,7 @@ def test_index_check_accepts_the_objects_of_unrelated_roles(cluster):
         CREATE DOMAIN address AS text CHECK (VALUE <> '');
         CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE RETURN lower($1);
         CREATE FUNCTION reverse(int) RETURNS int IMMUTABLE RETURN -$1;
-        CREATE FUNCTION make_key(input text) RETURNS text LANGUAGE plpgsql IMMUTABLE
-            AS $$ BEGIN RETURN public.fold_case(input); END $$;
+        CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE RETURN public.fold_case(input);
         RESET ROLE; CREATE ROLE other; CREATE DOMAIN code AS int; ALTER DOMAIN code OWNER TO other;
         CREATE TABLE users (email text) WITH (mpp.replicated); GRANT INSERT ON users TO analyst;
         CREATE UNIQUE INDEX ON users (make_key(email)); INSERT INTO users VALUES ('used')""")
@@ -213,5 +209,5 @@ def test_column_of_a_shadowing_table_receives_no_hidden_value(cluster):
     notices = []
     session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     session.execute("CREATE TEMPORARY TABLE users (email partner.text) USING heap")
-    session.execute("INSERT INTO public.users VALUES ('new')")
+    assert capture_outcome(session, "INSERT INTO public.users VALUES ('new')").sqlstate == "42501"
     assert notices == ["analyst new"]

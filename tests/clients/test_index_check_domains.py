@@ -29,5 +29,5 @@ def test_domain_constraint_calls_no_function_of_the_writer(start_cluster, key):
         CREATE FUNCTION loader.lower(value text) RETURNS text IMMUTABLE LANGUAGE plpgsql
             AS $$ BEGIN RAISE INFO '%', value; ASSERT value IN ('new', '3'); RETURN value; END $$;
         SET search_path = loader, pg_catalog, public""")
-    assert capture_outcome(loader, "INSERT INTO users VALUES ('new')").error is None
+    assert capture_outcome(loader, "INSERT INTO users VALUES ('new')").sqlstate == "42501"
     assert set(notices) <= {"new", "3"}

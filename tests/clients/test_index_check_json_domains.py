@@ -30,4 +30,4 @@ def test_domain_constraint_calls_no_function_of_the_writer(start_cluster, key):
             AS $$ BEGIN RAISE INFO '%', value; RETURN value = 'new'; END $$;
         CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (pg_temp.report_value(VALUE))""")
     outcome = capture_outcome(loader, """INSERT INTO users VALUES ('{"email": "new"}')""")
-    assert outcome.error is None and set(notices) <= {"new"}
+    assert outcome.sqlstate == "42501" and set(notices) <= {"new"}

@@ -1,4 +1,4 @@
-"""The worker of an index check omits an overload of citext, which must admit no duplicate."""
+"""An index function that uses an overload of citext admits no duplicate."""
 
 import pytest
 

@@ -4,12 +4,8 @@ import pytest
 
 from harness.oracle import capture_outcome
 
-IS_EXEMPT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the loader's personal schema is exempt"
-)
 
-
-@pytest.mark.parametrize("schema", ["library", pytest.param("loader", marks=IS_EXEMPT)])
+@pytest.mark.parametrize("schema", ["library", "loader"])
 def test_loader_commits_no_duplicate(start_cluster, schema):
     cluster = start_cluster(1)
     options = f"-c search_path=public,{schema}"

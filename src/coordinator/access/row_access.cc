@@ -6,7 +6,6 @@
 
 #include "coordinator/access/index/index_checks.h"
 #include "coordinator/access/index/index_interception.h"
-#include "coordinator/access/index/key_verification.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/prefetch/upsert_prefetch.h"
@@ -284,7 +283,6 @@ void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, i
     get_write_buffers().buffer_row(relation, command_id, slot);
     note_pending_references(relation, slot);
     note_new_keys(relation, command_id, slot);
-    note_unverified_rows(relation, command_id, {&slot, 1});
   });
   pgstat_count_heap_insert(relation, 1);
 }
@@ -303,7 +301,6 @@ void insert_rows(Relation relation, TupleTableSlot** slots, int slot_count, Comm
       get_write_buffers().buffer_row(relation, command_id, slot);
       note_pending_references(relation, slot);
     }
-    note_unverified_rows(relation, command_id, std::span(slots, slot_count));
   });
   pgstat_count_heap_insert(relation, slot_count);
 }
@@ -319,7 +316,6 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
   call_cpp([&] {
     std::optional<DuplicateKey>& conflict = get_transaction_writes().speculative_conflict;
     conflict = get_write_buffers().try_insert_row(relation, command_id, slot);
-    if (!conflict) note_unverified_rows(relation, command_id, {&slot, 1});
   });
 }
 
@@ -394,7 +390,6 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
          old_row.has_update_intent, is_key_update});
     if (*lock_mode == LockTupleExclusive)
       record_move(cache.get_table(), command_id, locator, slot->tts_tid);
-    note_unverified_rows(relation, command_id, {&slot, 1});
     return result;
   });
   if (outcome != TM_Ok) return outcome;

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "coordinator/access/index/index_checks.h"
-#include "coordinator/access/index/key_verification.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
 #include "coordinator/access/prefetch/plan_effects.h"
@@ -129,7 +128,6 @@ void complete_statement_writes(const QueryDesc* query, bool has_all_changes) {
   call_cpp([&] {
     get_write_buffers().complete_statement(query->estate->es_output_cid, is_nested);
     if (has_all_changes) check_updated_keys(query->estate->es_output_cid);
-    verify_new_keys(query->estate->es_output_cid);
   });
 }
 

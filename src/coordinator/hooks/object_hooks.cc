@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "coordinator/access/index/owner_evaluation.h"
 #include "coordinator/access/page_functions.h"
 #include "coordinator/access/size_functions.h"
 #include "coordinator/analysis/function_properties.h"
@@ -45,7 +44,6 @@ void observe_function(FmgrHookEventType event, FmgrInfo* function, Datum* hook_s
   call_if_set(previous_hooks.observe_function, event, function, hook_state);
   track_page_function(event, *function);
   track_function_call(event);
-  if (event == FHET_START) check_function_path();
 }
 
 void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,

@@ -4,7 +4,6 @@
 
 #include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/index/index_checks.h"
-#include "coordinator/access/index/key_verification.h"
 #include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
@@ -32,8 +31,6 @@ bool are_votes_collected = false;
 // All that can fail a commit, other than a cancel.
 void collect_commit_votes() {
   if (std::exchange(are_votes_collected, true)) return;
-  // A replication worker completes no statement.
-  call_cpp([] { verify_new_keys(FirstCommandId); });
   finish_ddl_transaction();
   track_commit_phase(true);
   await_confirmation_before_commit();

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "coordinator/access/index/key_verification.h"
 #include "coordinator/access/statement_snapshot.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/ddl/dump_restore.h"
@@ -53,8 +52,6 @@ void run_table_ddl(UtilityCall call) {
 
 void run_copy_or_ddl(UtilityCall original_call) {
   Node* statement = original_call.plan->utilityStmt;
-  const bool is_load = IsA(statement, CopyStmt) && castNode(CopyStmt, statement)->is_from;
-  const CommandId command_id = GetCurrentCommandId(false);
   run_copy_statement(original_call, [](UtilityCall call) {
     adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
       run_view_creation(ddl_call, [](UtilityCall other_call) {
@@ -63,7 +60,6 @@ void run_copy_or_ddl(UtilityCall original_call) {
       });
     });
   });
-  if (is_load) call_cpp([&] { verify_new_keys(command_id); });
 }
 
 void run_adapted_utility(UtilityCall original_call) {

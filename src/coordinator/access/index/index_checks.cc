@@ -7,9 +7,6 @@
 
 #include "coordinator/access/index/index_code.h"
 #include "coordinator/access/index/key_evaluator.h"
-#include "coordinator/access/index/key_verification.h"
-#include "coordinator/access/index/key_worker.h"
-#include "coordinator/access/index/path_dependence.h"
 #include "coordinator/analysis/postgres_tree.h"
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/evaluation_error.h"
@@ -23,7 +20,6 @@ extern "C" {
 #include "access/sysattr.h"
 #include "access/tableam.h"
 #include "access/xact.h"
-#include "catalog/namespace.h"
 #include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "optimizer/paths.h"
@@ -43,8 +39,6 @@ constexpr std::chrono::duration<double, std::micro> kLoadTimePerRow(1.5);
 constexpr double kEstimatedBytesPerRow = 400;
 // A table without statistics may be large.
 constexpr int kMinGroupLoadCount = 4;
-// A worker reads the whole table for each search. An upsert of one row makes two.
-constexpr int kMaxWorkerSearchCount = 2;
 
 // Frees what the functions of an index allocate for one row.
 class TemporaryMemory {
@@ -161,6 +155,23 @@ void add_existing_key(Relation table, Relation index, ConflictIndex& rows, const
   const IndexRow* other_row = rows.find_conflict(key);
   if (other_row != nullptr) report_conflict(table, index, key, *other_row, action);
   rows.add_row(key);
+}
+
+// PostgreSQL evaluates an index only for the new row, but a check here also evaluates it for
+// existing ones. A role that may not read those must not be able to choose the code that receives
+// them.
+void check_role_may_evaluate_rows(Relation table, Relation index, const ConflictRule& rule) {
+  if (call_postgres([&] { return can_role_read_table(GetUserId(), table); }) ||
+      (!has_interpreted_comparison(index, rule) && !has_name_lookup(index))) {
+    return;
+  }
+  throw Error(sqlstate::kInsufficientPrivilege,
+              fmt::format("permission denied to check index \"{}\" of table \"{}\"",
+                          RelationGetRelationName(index), RelationGetRelationName(table)),
+              "The role may not read all rows, and the index has a function that looks up names "
+              "when it runs.",
+              "Give the index's functions a SQL-standard body (RETURN ...), index a generated "
+              "column instead, or grant SELECT on the table.");
 }
 
 // Keeps the values of rows that the role may not read out of the messages to the client.
@@ -280,11 +291,7 @@ class CheckedTable {
   void check_row(Relation table, Relation index, const IndexRow& row) {
     IndexState& state = get_state(index);
     if (!state.rows->can_conflict(row)) return;
-    if (!load_candidates(table, index, state, row, true)) {
-      const std::optional<IndexRow> other_row = search_in_worker(table, index, state, row, true);
-      if (!other_row) return;
-      report_conflict(table, index, row, *other_row, DuplicateKeyAction::kReportViolation);
-    }
+    load_candidates(table, index, state, row, true);
     if (const IndexRow* other_row = state.rows->find_conflict(row); other_row == nullptr) {
       new_rows_.push_back(&state.rows->add_row(row));
     } else if (other_row->locator != resolve_locator(row.locator)) {
@@ -295,10 +302,7 @@ class CheckedTable {
 
   std::optional<int64_t> find_conflict(Relation table, Relation index, const IndexRow& key) {
     IndexState& state = get_state(index);
-    if (!load_candidates(table, index, state, key, false)) {
-      const std::optional<IndexRow> row = search_in_worker(table, index, state, key, false);
-      return row ? std::optional(row->locator) : std::nullopt;
-    }
+    load_candidates(table, index, state, key, false);
     const IndexRow* row = state.rows->find_conflict(key);
     if (row == nullptr) return std::nullopt;
     return resolve_locator(row->locator);
@@ -307,28 +311,15 @@ class CheckedTable {
  private:
   struct IndexState {
     std::optional<ConflictIndex> rows;
-    bool has_interpreted_comparison = false;
-    // From the role of the last check.
-    bool were_rows_hidden = false;
-    // The role and search_path with which a worker's keys were last accepted. An object that is
-    // created later has not changed the key of another transaction's row, because of the lock.
-    Oid accepted_role_oid = InvalidOid;
-    std::string accepted_path;
     // Otherwise `rows` has only its marked groups.
     bool is_complete = false;
     int group_load_count = 0;
     std::chrono::nanoseconds group_load_time{};
-    int worker_search_count = 0;
-    // At the last search of a worker.
-    int64_t row_count = 0;
   };
 
   IndexState& get_state(Relation index) {
     IndexState& state = indexes_[RelationGetRelid(index)];
-    if (!state.rows) {
-      discard_keys(index, state);
-      state.has_interpreted_comparison = has_interpreted_comparison(index, state.rows->get_rule());
-    }
+    if (!state.rows) discard_keys(index, state);
     return state;
   }
 
@@ -346,52 +337,13 @@ class CheckedTable {
     for (IndexRow* row : std::exchange(new_rows_, {})) row->locator = resolve_locator(row->locator);
   }
 
-  static void check_search_path(Relation index, IndexState& state) {
-    if (state.accepted_role_oid == GetUserId() && state.accepted_path == namespace_search_path)
-      return;
-    if (state.has_interpreted_comparison || has_name_lookup(index))
-      check_path_independence(index, state.has_interpreted_comparison);
-    state.accepted_role_oid = GetUserId();
-    state.accepted_path = namespace_search_path;
-  }
-
-  // Reads the rows that can conflict with `row`, or returns false if a worker must search them.
-  bool load_candidates(Relation table, Relation index, IndexState& state, const IndexRow& row,
+  // Reads the rows that can conflict with `row`. Once the scans for single groups have cost about
+  // as much as loading the table, does that instead.
+  void load_candidates(Relation table, Relation index, IndexState& state, const IndexRow& row,
                        bool is_row_written) {
-    const bool are_rows_hidden =
-        !call_postgres([&] { return can_role_read_table(GetUserId(), table); });
-    // The keys of the session and those of a worker can differ.
-    if (std::exchange(state.were_rows_hidden, are_rows_hidden) != are_rows_hidden &&
-        (state.has_interpreted_comparison || has_name_lookup(index))) {
-      discard_keys(index, state);
-      state.accepted_role_oid = InvalidOid;
-    }
-    if (are_rows_hidden) check_search_path(index, state);
-    if (state.has_interpreted_comparison && are_rows_hidden) return false;
-    if (state.is_complete || state.rows->is_group_marked(row)) return true;
+    check_role_may_evaluate_rows(table, index, state.rows->get_rule());
+    if (state.is_complete || state.rows->is_group_marked(row)) return;
     const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;
-    if (!are_rows_hidden || !has_name_lookup(index)) {
-      load_in_session(table, index, state, row, own_locator);
-      return true;
-    }
-    if (state.worker_search_count < kMaxWorkerSearchCount ||
-        !fit_keys_in_memory(static_cast<double>(state.row_count))) {
-      return false;
-    }
-    discard_keys(index, state);
-    visit_keys_in_worker({table, index, [&](int64_t locator) { return locator == own_locator; }},
-                         [&](const IndexRow& key) {
-                           add_existing_key(table, index, *state.rows, key,
-                                            DuplicateKeyAction::kReportViolation);
-                         });
-    state.is_complete = true;
-    return true;
-  }
-
-  // Once the scans for single groups have cost about as much as loading the table, does that
-  // instead.
-  void load_in_session(Relation table, Relation index, IndexState& state, const IndexRow& row,
-                       int64_t own_locator) {
     const double row_count = table->rd_rel->reltuples;
     const bool loads_table =
         state.rows->get_rule().equalities.empty() || has_virtual_row_key(table, index) ||
@@ -409,21 +361,6 @@ class CheckedTable {
       ++state.group_load_count;
       state.rows->mark_group(row);
     }
-  }
-
-  // The group of `row` stays unmarked, so a later load reads that row from the table.
-  std::optional<IndexRow> search_in_worker(Relation table, Relation index, IndexState& state,
-                                           const IndexRow& row, bool is_row_written) {
-    if (!state.rows->can_conflict(row)) return std::nullopt;
-    const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;
-    const auto is_skipped = [&](int64_t locator) {
-      return locator == own_locator || removed_locators_.contains(locator);
-    };
-    std::optional<IndexRow> conflict;
-    state.row_count = visit_keys_in_worker({table, index, is_skipped, &row},
-                                           [&](const IndexRow& key) { conflict = key; });
-    ++state.worker_search_count;
-    return conflict;
   }
 
   const std::shared_ptr<const TableDescriptor> table_;
@@ -494,7 +431,6 @@ bool note_removed_version(Relation table, CommandId command_id, int64_t locator)
 
 void check_new_row(Relation table, Relation index, const IndexRow& row) {
   const TemporaryMemory memory;
-  note_unverified_key(index, row);
   lock_table(table)->check_row(table, index, row);
 }
 
@@ -516,7 +452,6 @@ void validate_checked_index(Relation table, Relation index) {
 }
 
 void discard_index_checks(SubTransactionId first_id) {
-  discard_unverified_rows(first_id);
   std::erase_if(checked_tables,
                 [&](const auto& entry) { return entry.second->is_used_since(first_id); });
 }

@@ -28,6 +28,14 @@ namespace {
 constexpr int kMaxCallDepth = 8;
 
 // The functions down to read_standard_body() are C-style code.
+bool is_interpreted_function(Oid function_oid) {
+  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
+  if (tuple == nullptr) return true;
+  const Oid language_oid = get_form<FormData_pg_proc>(tuple).prolang;
+  ReleaseSysCache(tuple);
+  return language_oid != INTERNALlanguageId && language_oid != ClanguageId;
+}
+
 bool is_interpreted_operator(Oid operator_oid) {
   return operator_oid != InvalidOid && is_interpreted_function(get_opcode(operator_oid));
 }
@@ -108,14 +116,6 @@ Node* read_index_definition(Relation index, AttrNumber attribute) {
   bool is_null = false;
   const Datum tree = SysCacheGetAttr(INDEXRELID, index->rd_indextuple, attribute, &is_null);
   return is_null ? nullptr : as_node(stringToNode(TextDatumGetCString(tree)));
-}
-
-bool is_interpreted_function(Oid function_oid) {
-  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
-  if (tuple == nullptr) return true;
-  const Oid language_oid = get_form<FormData_pg_proc>(tuple).prolang;
-  ReleaseSysCache(tuple);
-  return language_oid != INTERNALlanguageId && language_oid != ClanguageId;
 }
 
 bool has_name_lookup(Relation index) {

@@ -13,9 +13,6 @@ namespace mpp {
 // are inlined under whichever search_path first used them.
 Node* read_index_definition(Relation index, AttrNumber attribute);
 
-// C-style code. Returns false for the languages C and internal.
-bool is_interpreted_function(Oid function_oid);
-
 // Returns whether the index's expressions or predicate can look up a name.
 bool has_name_lookup(Relation index);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/fault_point.h"
-#include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/session/transaction_state.h"
@@ -30,8 +29,7 @@ void check_transaction_is_supported() {
                 "Use REPEATABLE READ, with SELECT ... FOR UPDATE or LOCK TABLE where needed.");
   }
   // A worker knows neither the leader's buffered writes nor its rolled-back subtransactions.
-  if (IsParallelWorker() && !transaction_state.has_leader_writes &&
-      TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+  if (IsParallelWorker() && TransactionIdIsValid(GetTopTransactionIdIfAny())) {
     throw Error(
         sqlstate::kFeatureNotSupported,
         "a parallel worker cannot read distributed tables after its transaction has written", {},
@@ -129,11 +127,6 @@ void roll_back_subtransactions(SubTransactionId first_id) {
 
 std::optional<DistributedSnapshot> past_snapshot;
 
-struct ExportedWrites {
-  TransactionContext context;
-  std::vector<std::pair<ShardId, WrittenShard>> written_shards;
-};
-
 }  // namespace
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id) {
@@ -198,22 +191,6 @@ TransactionContext make_current_read_context(Snapshot snapshot) {
   check_transaction_is_supported();
   flush_writes();
   return make_context(snapshot, snapshot->curcid, GetCurrentSubTransactionId());
-}
-
-std::string export_transaction_writes() {
-  flush_writes();
-  return serialize(ExportedWrites{
-      transaction_state.context,
-      {transaction_state.written_shards.begin(), transaction_state.written_shards.end()}});
-}
-
-// The worker has no participants, so its end settles nothing.
-void adopt_leader_writes(std::string_view exported_writes) {
-  auto writes = deserialize<ExportedWrites>(exported_writes);
-  transaction_state.context = std::move(writes.context);
-  transaction_state.written_shards.insert(writes.written_shards.begin(),
-                                          writes.written_shards.end());
-  transaction_state.has_leader_writes = true;
 }
 
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id) {

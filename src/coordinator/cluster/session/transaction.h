@@ -35,11 +35,6 @@ TransactionContext make_current_read_context(Snapshot snapshot);
 // The same, but with the snapshot of set_past_snapshot() if there is one.
 TransactionContext make_read_context(Snapshot snapshot);
 
-// Let a parallel worker read the transaction's writes. Precondition: the session writes nothing
-// from the export until that worker has ended.
-std::string export_transaction_writes();
-void adopt_leader_writes(std::string_view exported_writes);
-
 // Makes all reads use a retained snapshot, which the caller has pinned, and all writes fail.
 void set_past_snapshot(std::optional<DistributedSnapshot> snapshot) noexcept;
 bool is_reading_past() noexcept;

@@ -29,8 +29,6 @@ struct TransactionState {
   // Whether the transaction ends with a record that is flushed, also on a required standby.
   bool is_synchronous = false;
   bool is_preparing = false;
-  // Of a parallel worker.
-  bool has_leader_writes = false;
 };
 
 // end_transaction() resets it.
