@@ -78,7 +78,9 @@ function(add_layer name type)
   target_link_libraries(mpp_${name} PUBLIC ${ARGN})
   if(BUILD_TESTING AND test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE mpp_${name} GTest::gtest_main GTest::gmock)
+    target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock)
+    # Only a server defines PostgreSQL's symbols, so the tests of its layers use only their headers.
+    target_link_libraries(${name}_test PRIVATE $<IF:$<STREQUAL:${type},OBJECT>,mpp_engine,mpp_${name}>)
     add_dependencies(unit_tests ${name}_test)
     set(discovery DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
     # After each exception, the address sanitizer scans its whole fake stack. That took over 90% of

@@ -1,11 +1,12 @@
 #pragma once
 
-// The arguments of PostgreSQL's planner and utility hooks, for code that passes them through
-// several stages. A stage does its own work around a call of the next stage.
+// The arguments of PostgreSQL's planner, executor and utility hooks, for code that passes them
+// through several stages. A stage does its own work around a call of the next stage.
 
 #include "postgres/server.h"
 
 extern "C" {
+#include "executor/execdesc.h"
 #include "tcop/utility.h"
 }
 
@@ -18,6 +19,14 @@ struct PlannerCall {
   ParamListInfo parameters;
 };
 using PlannerStage = PlannedStmt* (*)(PlannerCall);
+
+struct ExecutorRunCall {
+  QueryDesc* query;
+  ScanDirection direction;
+  // 0 for all rows.
+  uint64 row_limit;
+};
+using ExecutorRunStage = void (*)(ExecutorRunCall);
 
 struct UtilityCall {
   PlannedStmt* plan;

@@ -39,7 +39,8 @@ ACCEPTED_CONSTRAINTS = {
     "standard_body": "CREATE UNIQUE INDEX ON users (make_key(email)) NULLS NOT DISTINCT",
     "predicate": "CREATE UNIQUE INDEX ON users (lower(email)) WHERE make_key(email) <> 'none'",
     "period": "ALTER TABLE users ADD EXCLUDE USING gist (make_key(email) WITH =, days WITH &&)",
-    "generated_column": """ALTER TABLE users ADD key text GENERATED ALWAYS AS (fold_case(email)) STORED;
+    "generated_column": """ALTER TABLE users
+            ADD key text GENERATED ALWAYS AS (fold_case(email)) STORED;
         CREATE UNIQUE INDEX ON users (key) WHERE key <> 'none'""",
 }
 WRITES = [

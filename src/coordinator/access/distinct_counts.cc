@@ -5,6 +5,7 @@
 
 #include "common/hash.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "execution/scan/distinct_sample.h"
 #include "postgres/error_boundary.h"
 
@@ -28,7 +29,11 @@ constexpr size_t kMinSampledValueCount = 3000;
 constexpr double kMinScaledFraction = 0.1;
 
 // The values of stadistinct, by relation and column.
-std::map<std::pair<Oid, ColumnNumber>, float> pending_counts;
+struct PendingCounts : std::map<std::pair<Oid, ColumnNumber>, float> {
+  void discard_subtransaction(SubTransactionId /*first_id*/) { clear(); }
+};
+
+TransactionLocal<PendingCounts> pending_counts;
 
 // C-style code. A count that the user has set with ALTER COLUMN takes precedence.
 void update_statistics(Oid relation_oid, ColumnNumber column, float distinct_count) {
@@ -80,19 +85,17 @@ void DistinctCounter::count_values(Relation relation, Snapshot snapshot, double 
   }
   for (size_t index = 0; index < columns.size(); ++index) {
     const double count = std::min(std::round(samples[index].estimate_distinct_count()), row_count);
-    pending_counts[{RelationGetRelid(relation), columns[index].column_number}] =
+    (*pending_counts)[{RelationGetRelid(relation), columns[index].column_number}] =
         static_cast<float>(count > kMinScaledFraction * row_count ? -count / row_count : count);
   }
 }
 
 void store_distinct_counts() {
-  if (pending_counts.empty()) return;
+  if (pending_counts->empty()) return;
   call_postgres(CommandCounterIncrement);
-  for (const auto& [column, count] : std::exchange(pending_counts, {})) {
+  for (const auto& [column, count] : std::exchange(*pending_counts, {})) {
     call_postgres([&] { update_statistics(column.first, column.second, count); });
   }
 }
-
-void discard_distinct_counts() { pending_counts.clear(); }
 
 }  // namespace mpp

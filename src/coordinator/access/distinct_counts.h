@@ -35,6 +35,5 @@ class DistinctCounter {
 // Writes the counts to pg_statistic. Call before the commit, which is the first hook that runs
 // after ANALYZE has written its own estimates there.
 void store_distinct_counts();
-void discard_distinct_counts();
 
 }  // namespace mpp

@@ -8,6 +8,7 @@
 #include "coordinator/access/event_rewrite.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "coordinator/write/transaction_writes.h"
 
 extern "C" {
@@ -78,7 +79,7 @@ struct Conversion {
 };
 
 // By constraint. Their tables were in use when their statement ended.
-std::map<Oid, Conversion> postponed_conversions;
+TransactionLocal<std::map<Oid, Conversion>> postponed_conversions;
 
 // The role that commits need not be the table's owner.
 void make_sequences_logged(Oid table_oid) {
@@ -172,7 +173,7 @@ bool try_convert_referenced_tables(Oid constraint_oid, const Conversion& convers
 void convert_or_postpone(Oid constraint_oid, bool is_referencing_table_logged) {
   const Conversion conversion{GetUserId(), is_referencing_table_logged};
   if (!try_convert_referenced_tables(constraint_oid, conversion))
-    postponed_conversions.insert_or_assign(constraint_oid, conversion);
+    postponed_conversions->insert_or_assign(constraint_oid, conversion);
 }
 
 // Such a key is from an earlier release, and exists until the update has converted its table.
@@ -271,7 +272,7 @@ void make_referenced_table_logged(Oid constraint_oid) {
 }
 
 void convert_postponed_tables() {
-  for (const auto& [constraint_oid, conversion] : std::exchange(postponed_conversions, {})) {
+  for (const auto& [constraint_oid, conversion] : std::exchange(*postponed_conversions, {})) {
     if (try_convert_referenced_tables(constraint_oid, conversion)) continue;
     throw_error(
         kObjectInUse,
@@ -280,8 +281,6 @@ void convert_postponed_tables() {
   }
   std::ranges::for_each(get_transaction_writes().written_table_oids, refuse_unlogged_references);
 }
-
-void discard_postponed_tables() { postponed_conversions.clear(); }
 
 std::vector<Oid> list_foreign_key_constraints(Relation table) {
   std::vector<Oid> constraint_oids;

@@ -36,8 +36,6 @@ void make_referenced_table_logged(Oid constraint_oid);
 // Called before the commit, when the transaction's triggers have fired and its cursors are closed.
 // Throws if it has written a distributed table that still references an unlogged heap table.
 void convert_postponed_tables();
-// Called when the transaction ends. Does not throw.
-void discard_postponed_tables();
 
 // Returns the foreign keys from and to the table.
 std::vector<Oid> list_foreign_key_constraints(Relation table);

@@ -2,13 +2,12 @@
 
 #include <utility>
 
+#include "coordinator/access/fetch_stages.h"
 #include "coordinator/access/index/index_checks.h"
-#include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/access/open_readers.h"
-#include "coordinator/access/prefetch/plan_effects.h"
 #include "coordinator/access/prefetch/recheck_plan.h"
-#include "coordinator/access/prefetch/row_prefetch.h"
 #include "coordinator/access/statement_snapshot.h"
+#include "coordinator/access/statement_writes.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
@@ -20,22 +19,17 @@
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/changes/time_travel.h"
-#include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/recheck_pruning.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/ctid_conditions.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/time_travel/partition_reads.h"
-#include "coordinator/write/foreign_commits.h"
 #include "coordinator/write/moved_rows.h"
-#include "coordinator/write/transaction_writes.h"
-#include "postgres/cursor_failures.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
 #include "commands/explain.h"
 #include "executor/executor.h"
-#include "tcop/pquery.h"
 }
 
 namespace mpp {
@@ -56,92 +50,106 @@ bool check_permissions(List* range_table, List* permissions, bool should_report_
           previous_hooks.check_permissions(range_table, permissions, should_report_error));
 }
 
+// The call of ExecutorStart, whose flags it has, or of ExecutorFinish.
+struct ExecutorCall {
+  QueryDesc* query;
+  int flags = 0;
+};
+
+QueryDesc* get_statement(ExecutorCall call) { return call.query; }
+
+// For a C++ function of the executor's state.
+template <auto kFunction>
+void call_with_executor(const QueryDesc& query) {
+  call_cpp([&] { kFunction(*query.estate); });
+}
+
+void request_plan_confirmation(const QueryDesc& query) {
+  request_query_confirmation(*query.plannedstmt);
+}
+
+void record_locator_use(const QueryDesc& query) {
+  call_cpp([&] { note_query_start([&] { return selects_distributed_ctid(*query.plannedstmt); }); });
+}
+
+void register_reader(const QueryDesc& query) {
+  call_cpp([&] { register_open_reader(query); });
+}
+
+void isolate_plan_rechecks(const QueryDesc& query) {
+  call_cpp([&] { isolate_rechecks(*query.estate, query.planstate); });
+}
+
+void track_query_run(const QueryDesc& query, absl::FunctionRef<void()> run) {
+  track_statement_run(query.snapshot, run);
+}
+
+void start_postgres_executor(ExecutorCall call) {
+  get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(call.query, call.flags);
+}
+
+// Of the stages that run after ExecutorStart, the last in this array is the first.
+constexpr Stage<ExecutorCall> kStartStages[] = {
+    // A standby advances the query's snapshot here.
+    run_before<request_plan_confirmation>,
+    run_before<note_snapshot_use>,
+    run_before<register_held_snapshots>,
+    run_before<prepare_past_query>,
+    run_before<note_partition_reads>,
+    run_before<record_locator_use>,
+    run_after<redirect_copied_rows>,
+    run_after<redirect_stored_rows>,
+    run_after<call_with_executor<disable_recheck_pruning>>,
+    run_after<isolate_plan_rechecks>,
+    run_after<call_with_executor<lock_checked_tables>>,
+    run_after<register_reader>,
+    run_after<call_with_executor<check_conversions_are_visible>>,
+    // Partition pruning calls stable functions.
+    run_around<track_query_run>,
+};
+
 void start_executor(QueryDesc* query, int flags) {
-  request_query_confirmation(*query->plannedstmt);
-  note_snapshot_use();
-  register_held_snapshots();
-  prepare_past_query(*query);
-  note_partition_reads(*query);
-  call_cpp(
-      [&] { note_query_start([&] { return selects_distributed_ctid(*query->plannedstmt); }); });
-  // Partition pruning calls stable functions.
-  track_statement_run(query->snapshot, [&] {
-    get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
-  });
-  call_cpp([&] {
-    check_conversions_are_visible(*query->estate);
-    register_open_reader(*query);
-    lock_checked_tables(*query->estate);
-    isolate_rechecks(*query->estate, query->planstate);
-  });
-  disable_recheck_pruning(*query->estate);
-  redirect_stored_rows(query);
-  redirect_copied_rows(query);
+  run_stages<kStartStages, start_postgres_executor>(ExecutorCall{query, flags});
 }
 
-bool is_modification(const QueryDesc* query) {
-  return query->operation != CMD_SELECT || query->plannedstmt->hasModifyingCTE;
+void run_postgres_executor(ExecutorRunCall call) {
+  get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(call.query, call.direction,
+                                                                 call.row_limit);
 }
 
-// After an error, the end of the subtransaction removes the entry.
-void run_as_modification(const QueryDesc* query, absl::FunctionRef<void()> run) {
-  if (!is_modification(query)) return run();
-  call_cpp([] {
-    get_transaction_writes().running_modifications.push_back(GetCurrentSubTransactionId());
-  });
-  run();
-  get_transaction_writes().running_modifications.pop_back();
-}
+constexpr Stage<ExecutorRunCall> kRunStages[] = {
+    // Decides whether PostgreSQL's plan runs, which the next stage prepares.
+    run_before<apply_row_limit>,
+    run_before<prepare_fetch>,
+    // Sets QueryDesc::already_executed, which the previous stage reads.
+    run_before<avoid_workers_after_write>,
+    run_around<run_with_statement_snapshot>,
+    run_around<run_as_modification>,
+    run_around<track_rechecks>,
+    track_plan_run,
+    track_fetch_failure,
+};
 
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  if (row_limit != 0) apply_row_limit(query->planstate);
-  if (!ScanDirectionIsNoMovement(direction)) {
-    if (EngineScan* scan = find_engine_scan(query->planstate); scan != nullptr && row_limit == 0) {
-      scan->expect_all_rows();
-    }
-    if (ActivePortal != nullptr && ActivePortal->queryDesc == query) {
-      start_cursor_fetch(query->planstate, row_limit != 0 && !query->already_executed);
-    }
-    install_row_prefetch(query, row_limit == 0);
-  }
-  avoid_workers_after_write(query);
-  const auto run_plan = [&] {
-    const bool is_cursor = ActivePortal != nullptr && ActivePortal->queryDesc == query;
-    track_cursor_fetch(is_cursor ? ActivePortal->createSubid : GetCurrentSubTransactionId(), [&] {
-      get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
-    });
-  };
-  const auto find_effect = [&] { return find_plan_effect(query->planstate); };
-  run_with_statement_snapshot([&] {
-    run_as_modification(query, [&] {
-      track_rechecks(*query, [&] { track_statement_run(query->snapshot, run_plan, find_effect); });
-    });
-  });
+  run_stages<kRunStages, run_postgres_executor>(ExecutorRunCall{query, direction, row_limit});
 }
 
-// A query that a function runs for each row of an outer INSERT leaves that statement's buffer
-// alone.
-void complete_statement_writes(const QueryDesc* query, bool has_all_changes) {
-  if (!is_modification(query)) return;
-  const std::vector<SubTransactionId>& running = get_transaction_writes().running_modifications;
-  const bool is_nested = !running.empty() && running.back() == GetCurrentSubTransactionId();
-  call_cpp([&] {
-    get_write_buffers().complete_statement(query->estate->es_output_cid, is_nested);
-    if (has_all_changes) check_updated_keys(query->estate->es_output_cid);
-  });
+void order_votes_after_modification(const QueryDesc& query) {
+  if (is_modification(query)) vote_before_foreign_commits();
 }
 
-// Conflicts are reported before AFTER triggers run, and again after PostgreSQL has completed the
-// statement's WITH queries.
+void finish_postgres_executor(ExecutorCall call) {
+  get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(call.query);
+}
+
+constexpr Stage<ExecutorCall> kFinishStages[] = {
+    run_after<order_votes_after_modification>,
+    run_around<finish_statement_writes>,
+    run_around<track_query_run>,
+};
+
 void finish_executor(QueryDesc* query) {
-  complete_statement_writes(query, !query->plannedstmt->hasModifyingCTE);
-  run_as_modification(query, [&] {
-    track_statement_run(query->snapshot, [&] {
-      get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query);
-    });
-  });
-  complete_statement_writes(query, true);
-  if (is_modification(query)) precede_foreign_commits(handle_early_pre_commit);
+  run_stages<kFinishStages, finish_postgres_executor>(ExecutorCall{query});
 }
 
 void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,

@@ -1,14 +1,11 @@
 #pragma once
 
-// This directory installs each of PostgreSQL's statement and transaction hooks once, and calls the
-// extension's stages in order. PostgreSQL's errors pass through these frames, so none holds an
-// object with a destructor.
+// This directory installs each of PostgreSQL's statement and transaction hooks once, and lists its
+// stages. See stages.h.
 
-#include "postgres/server.h"
-
-extern "C" {
-#include "access/xact.h"
-}
+#include "coordinator/hooks/stages.h"
+#include "postgres/error_boundary.h"
+#include "postgres/hook_calls.h"
 
 namespace mpp {
 
@@ -18,8 +15,13 @@ void install_utility_hooks();
 void install_object_hooks();
 void install_transaction_hooks();
 
-// A transaction callback that collects the votes of the data nodes before a foreign server commits.
-void handle_early_pre_commit(XactEvent event, void* argument);
+// Makes the data nodes vote before a foreign server commits. Called after a statement that may have
+// written a foreign table.
+void vote_before_foreign_commits();
+
+inline ::Query* get_statement(PlannerCall call) { return call.query; }
+inline QueryDesc* get_statement(ExecutorRunCall call) { return call.query; }
+inline Node* get_statement(UtilityCall call) { return call.plan->utilityStmt; }
 
 template <typename Hook>
 Hook get_hook_or(Hook hook, Hook standard_function) {

@@ -47,45 +47,68 @@ void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
 }
 
 PlannedStmt* run_postgres_planner(PlannerCall call) {
-  return plan_table_copy_as_owner(call.query, [&] {
-    return get_hook_or(previous_hooks.plan_statement, standard_planner)(
-        call.query, call.query_text, call.cursor_options, call.parameters);
+  return get_hook_or(previous_hooks.plan_statement, standard_planner)(
+      call.query, call.query_text, call.cursor_options, call.parameters);
+}
+
+// For a function that may call the remaining stages several times, each with a copy of the query.
+template <auto kFunction>
+PlannedStmt* run_attempts(PlannerCall call, PlannerStage next_stage) {
+  return kFunction(call.query, [&](Query* query) {
+    return next_stage({query, call.query_text, call.cursor_options, call.parameters});
   });
 }
 
-PlannedStmt* plan_adapted_query(Query* query, const char* query_text, int cursor_options,
-                                ParamListInfo parameters) {
-  redirect_size_functions(as_node(query));
-  query = simplify_concurrent_refresh(query);
-  guard_ctid_conditions(query);
-  const Oid change_function_oid = expand_change_calls(query);
-  const ViewDependencies views = expand_incremental_views(query);
-  check_past_groupings(query);
-  push_down_target_list(query);
-  PlannedStmt* plan = plan_for_parameters(parameters, [&] {
-    return plan_with_repeated_functions(query, [&] {
-      return plan_modification(
-          {query, query_text, cursor_options, parameters},
-          [](PlannerCall call) { return plan_distributed_query(call, run_postgres_planner); });
-    });
-  });
-  if (change_function_oid != InvalidOid) add_change_dependencies(plan, change_function_oid);
-  plan->relationOids = list_concat(plan->relationOids, views.relation_oids);
-  plan->dependsOnRole |= views.relation_oids != NIL;
-  check_past_plan(plan);
+template <auto kFunction>
+PlannedStmt* replace_query(PlannerCall call, PlannerStage next_stage) {
+  call.query = kFunction(call.query);
+  return next_stage(call);
+}
+
+template <auto kFunction>
+PlannedStmt* check_plan(PlannerCall call, PlannerStage next_stage) {
+  PlannedStmt* plan = next_stage(call);
+  kFunction(plan);
   return plan;
 }
 
+void redirect_query_size_functions(Query* query) { redirect_size_functions(as_node(query)); }
+
+PlannedStmt* plan_for_call_parameters(PlannerCall call, PlannerStage next_stage) {
+  return plan_for_parameters(call.parameters, [&] { return next_stage(call); });
+}
+
+constexpr Stage<PlannerCall, PlannedStmt*> kPlannerStages[] = {
+    run_before<prepare_past_planning>,
+    run_around<plan_with_replay_exemption>,
+    // These two precede every stage that changes the query.
+    run_attempts<plan_with_current_storages>,
+    run_attempts<plan_with_consistent_members>,
+    // Needs the dependencies that the expansions add to the plan.
+    check_plan<check_past_plan>,
+    run_before<redirect_query_size_functions>,
+    replace_query<simplify_concurrent_refresh>,
+    // Precedes the expansions, whose own uses of ctids need no guard.
+    run_before<guard_ctid_conditions>,
+    plan_with_change_scans,
+    plan_with_expanded_views,
+    // Needs the expanded views.
+    run_before<check_past_groupings>,
+    run_before<push_down_target_list>,
+    plan_for_call_parameters,
+    // Compares arguments by the values of the parameters.
+    run_around<plan_with_repeated_functions>,
+    // Adds a plan for the data nodes above the one that the later stages make.
+    plan_modification,
+    // The later stages get only what the data nodes cannot run.
+    plan_distributed_query,
+    run_around<plan_table_copy_as_owner>,
+};
+
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
-  prepare_past_planning();
-  return plan_with_replay_exemption(query, [&] {
-    return plan_with_current_storages(query, [&](Query* current_query) {
-      return plan_with_consistent_members(current_query, [&](Query* attempted_query) {
-        return plan_adapted_query(attempted_query, query_text, cursor_options, parameters);
-      });
-    });
-  });
+  return run_stages<kPlannerStages, run_postgres_planner>(
+      PlannerCall{query, query_text, cursor_options, parameters});
 }
 
 void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,

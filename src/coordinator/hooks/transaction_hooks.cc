@@ -3,72 +3,92 @@
 #include <utility>
 
 #include "coordinator/access/distinct_counts.h"
-#include "coordinator/access/index/index_checks.h"
-#include "coordinator/access/key_order/updated_keys.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
-#include "coordinator/ddl/unlogged_tables.h"
 #include "coordinator/ddl/utility_statement.h"
 #include "coordinator/derived_catalog/worker_requests.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/replay_wait.h"
 #include "coordinator/failover/result_gate.h"
 #include "coordinator/hooks/hooks.h"
-#include "coordinator/query/changes/time_travel.h"
 #include "coordinator/query/planning/late_renames.h"
-#include "coordinator/time_travel/partition_reads.h"
-#include "coordinator/write/transaction_writes.h"
+#include "coordinator/session_state/transaction_local.h"
+#include "coordinator/write/foreign_commits.h"
 #include "postgres/error_boundary.h"
 #include "postgres/origin_progress.h"
 
 namespace mpp {
 namespace {
 
-// Whether the current transaction has passed collect_commit_votes().
+using Step = void (*)();
+
+template <auto kFunction>
+void call_step() {
+  call_cpp(kFunction);
+}
+
+void begin_commit_phase() { track_commit_phase(true); }
+
+// All that can fail a commit, other than a cancel. These steps precede the commits of foreign
+// servers.
+constexpr Step kVoteSteps[] = {
+    // May write distributed tables.
+    finish_ddl_transaction,
+    begin_commit_phase,
+    await_confirmation_before_commit,
+    call_step<store_distinct_counts>,
+    call_step<log_undecodable_changes>,
+    call_step<prepare_commit>,
+};
+
+// These follow the commits of foreign servers.
+constexpr Step kDecisionSteps[] = {
+    // Defers cancels, so it is the last.
+    call_step<prepare_commit_decision>,
+};
+
+template <auto kFunction>
+void run_at_any_end(bool /*is_committed*/) {
+  kFunction();
+}
+
+void record_confirmed_commit(bool is_committed) {
+  if (is_committed) note_confirmed_commit();
+}
+
+// None may fail. State that only needs a reset is a TransactionLocal instead.
+constexpr void (*kEndSteps[])(bool is_committed) = {
+    record_confirmed_commit,
+    // The write buffers end their requests before the nodes learn the outcome.
+    run_at_any_end<TransactionLocals::reset_all>,
+    end_transaction,
+    run_at_any_end<unregister_transaction_snapshots>,
+    run_at_any_end<reset_replay_wait>,
+    run_at_any_end<reset_late_renames>,
+    signal_transaction_end,
+};
+
+// Whether the current transaction has begun kVoteSteps.
 bool are_votes_collected = false;
 
-// All that can fail a commit, other than a cancel.
 void collect_commit_votes() {
   if (std::exchange(are_votes_collected, true)) return;
-  finish_ddl_transaction();
-  track_commit_phase(true);
-  await_confirmation_before_commit();
-  call_cpp([] {
-    store_distinct_counts();
-    log_undecodable_changes();
-    prepare_commit();
-  });
+  for (const Step step : kVoteSteps) step();
 }
 
 void process_transaction_event(XactEvent event) {
   if (event == XACT_EVENT_PRE_COMMIT) {
     collect_commit_votes();
-    return call_cpp(prepare_commit_decision);
+    for (const Step step : kDecisionSteps) step();
+    return;
   }
   are_votes_collected = false;
   if (event == XACT_EVENT_PRE_PREPARE) finish_ddl_transaction();
   track_commit_phase(false);
-  switch (event) {
-    case XACT_EVENT_PRE_PREPARE:
-      return call_cpp(refuse_prepare_transaction);
-    case XACT_EVENT_PARALLEL_PRE_COMMIT:
-      return;
-    default:
-      if (event == XACT_EVENT_COMMIT) note_confirmed_commit();
-      discard_transaction_writes();
-      discard_postponed_tables();
-      discard_updated_keys(TopSubTransactionId);
-      discard_index_checks(TopSubTransactionId);
-      discard_distinct_counts();
-      end_transaction(event == XACT_EVENT_COMMIT);
-      unregister_transaction_snapshots();
-      reset_replay_wait();
-      reset_time_travel();
-      reset_late_renames();
-      reset_partition_reads();
-      signal_transaction_end(event == XACT_EVENT_COMMIT);
-  }
+  if (event == XACT_EVENT_PRE_PREPARE) return call_cpp(refuse_prepare_transaction);
+  if (event == XACT_EVENT_PARALLEL_PRE_COMMIT) return;
+  for (const auto step : kEndSteps) step(event == XACT_EVENT_COMMIT);
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
@@ -77,19 +97,15 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
 
 void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_id,
                             SubTransactionId /*parent_id*/, void* /*argument*/) {
-  if (event == SUBXACT_EVENT_ABORT_SUB) {
-    discard_subtransaction_writes(subtransaction_id);
-    discard_updated_keys(subtransaction_id);
-    discard_index_checks(subtransaction_id);
-    discard_distinct_counts();
-  }
+  if (event == SUBXACT_EVENT_ABORT_SUB) TransactionLocals::abort_subtransaction(subtransaction_id);
   call_cpp([&] { handle_subtransaction_event(event, subtransaction_id); });
 }
 
 }  // namespace
 
-void handle_early_pre_commit(XactEvent /*event*/, void* /*argument*/) {
-  run_without_origin_progress(collect_commit_votes);
+void vote_before_foreign_commits() {
+  precede_foreign_commits(
+      [](XactEvent, void*) { run_without_origin_progress(collect_commit_votes); });
 }
 
 void install_transaction_hooks() {

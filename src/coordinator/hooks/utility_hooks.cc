@@ -21,7 +21,6 @@
 #include "coordinator/query/planning/late_renames.h"
 #include "coordinator/time_travel/partition_reads.h"
 #include "coordinator/time_travel/past_table.h"
-#include "coordinator/write/foreign_commits.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 
@@ -33,62 +32,65 @@ struct {
   ProcessUtility_hook_type process_utility;
 } previous_hooks;
 
-void run_postgres_utility(UtilityCall original_call) {
-  run_with_renewable_snapshot(original_call, [](UtilityCall call) {
-    run_with_statement_snapshot([&] {
-      get_hook_or(previous_hooks.process_utility, standard_ProcessUtility)(
-          call.plan, call.query_text, call.is_read_only_tree, call.context, call.parameters,
-          call.environment, call.receiver, call.completion);
-    });
-  });
-  // SET TRANSACTION SNAPSHOT installs a snapshot that may be older than the floor.
-  register_held_snapshots();
+void run_postgres_utility(UtilityCall call) {
+  get_hook_or(previous_hooks.process_utility, standard_ProcessUtility)(
+      call.plan, call.query_text, call.is_read_only_tree, call.context, call.parameters,
+      call.environment, call.receiver, call.completion);
 }
 
-void run_table_ddl(UtilityCall call) {
-  run_ddl_statement(
-      call, [](UtilityCall last_call) { record_column_rename(last_call, run_postgres_utility); });
+void request_confirmation(UtilityCall call) { request_utility_confirmation(call.plan); }
+
+void check_tablespace(UtilityCall call) { refuse_shared_tablespace(*call.plan); }
+
+void prepare_buffered_writes(const Node* statement) {
+  call_cpp([&] { prepare_for_utility_statement(statement); });
 }
 
-void run_copy_or_ddl(UtilityCall original_call) {
-  Node* statement = original_call.plan->utilityStmt;
-  run_copy_statement(original_call, [](UtilityCall call) {
-    adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
-      run_view_creation(ddl_call, [](UtilityCall other_call) {
-        run_partition_ddl(other_call,
-                          [](UtilityCall last_call) { run_copy_ddl(last_call, run_table_ddl); });
-      });
-    });
-  });
+void order_votes_after_foreign_write(UtilityCall call, UtilityStage next_stage) {
+  const NodeTag tag = nodeTag(call.plan->utilityStmt);
+  next_stage(call);
+  if (tag == T_CopyStmt || tag == T_TruncateStmt) vote_before_foreign_commits();
 }
 
-void run_adapted_utility(UtilityCall original_call) {
-  adapt_restored_statement(original_call, [](UtilityCall call) {
-    // An export may not reach run_postgres_utility().
-    if (!IsA(call.plan->utilityStmt, CopyStmt)) return run_copy_or_ddl(call);
-    run_with_renewable_snapshot(call, run_copy_or_ddl);
-  });
+// An export may not reach the last stages.
+void run_copy_with_renewable_snapshot(UtilityCall call, UtilityStage next_stage) {
+  if (!IsA(call.plan->utilityStmt, CopyStmt)) return next_stage(call);
+  run_with_renewable_snapshot(call, next_stage);
 }
+
+constexpr Stage<UtilityCall> kUtilityStages[] = {
+    order_votes_after_foreign_write,
+    run_before<request_confirmation>,
+    run_before<check_tablespace>,
+    run_before<prepare_past_utility>,
+    run_before<note_snapshot_import>,
+    run_before<prepare_buffered_writes>,
+    run_before<prepare_scans_for_ddl>,
+    run_after<forget_late_renames>,
+    run_around<track_utility_run>,
+    // Each stage from here on may change the statement, or run it without the later ones.
+    run_view_statement,
+    adapt_restored_statement,
+    run_copy_with_renewable_snapshot,
+    run_copy_statement,
+    adapt_temporary_table_statement,
+    run_view_creation,
+    run_partition_ddl,
+    run_copy_ddl,
+    run_ddl_statement,
+    record_column_rename,
+    // SET TRANSACTION SNAPSHOT installs a snapshot that may be older than the floor.
+    run_after<register_held_snapshots>,
+    run_with_renewable_snapshot,
+    run_around<run_with_statement_snapshot>,
+};
 
 void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      ::QueryEnvironment* environment, DestReceiver* receiver,
                      QueryCompletion* completion) {
-  const bool may_write_foreign_table =
-      IsA(plan->utilityStmt, CopyStmt) || IsA(plan->utilityStmt, TruncateStmt);
-  request_utility_confirmation(plan);
-  refuse_shared_tablespace(*plan);
-  prepare_past_utility(plan->utilityStmt);
-  note_snapshot_import(plan->utilityStmt);
-  call_cpp([&] { prepare_for_utility_statement(plan->utilityStmt); });
-  prepare_scans_for_ddl(plan->utilityStmt);
-  track_utility_run(plan->utilityStmt, [&] {
-    run_view_statement({plan, query_text, is_read_only_tree, context, parameters, environment,
-                        receiver, completion},
-                       run_adapted_utility);
-  });
-  forget_late_renames();
-  if (may_write_foreign_table) precede_foreign_commits(handle_early_pre_commit);
+  run_stages<kUtilityStages, run_postgres_utility>(UtilityCall{
+      plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion});
 }
 
 }  // namespace

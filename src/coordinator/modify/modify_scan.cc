@@ -363,8 +363,10 @@ Node* create_scan_state(CustomScan* /*plan*/) {
 
 const CustomScanMethods kModifyScanMethods{"MppModify", create_scan_state};
 
-void apply_row_limit(PlanState* root) {
-  if (IsA(root, CustomScanState) && as<CustomScanState>(root)->methods == &kExecutorMethods) {
+void apply_row_limit(ExecutorRunCall call) {
+  PlanState* root = call.query->planstate;
+  if (call.row_limit != 0 && IsA(root, CustomScanState) &&
+      as<CustomScanState>(root)->methods == &kExecutorMethods) {
     get_modification(as<CustomScanState>(root)).leave_to_postgres();
   }
 }

@@ -1,6 +1,5 @@
 #include "coordinator/time_travel/partition_reads.h"
 
-#include <absl/base/no_destructor.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/snapshot_catalog.h"
 #include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -22,11 +22,11 @@ namespace {
 
 // The tables that the transaction's snapshot has read. Their locks do not show that, since a
 // rollback to a savepoint releases them.
-absl::NoDestructor<absl::flat_hash_set<Oid>> read_table_oids;
-bool has_imported_snapshot = false;
-bool has_created_snapshot = false;
+TransactionLocal<absl::flat_hash_set<Oid>> read_table_oids;
+TransactionLocal<bool> has_imported_snapshot;
+TransactionLocal<bool> has_created_snapshot;
 
-bool is_snapshot_shared() { return has_imported_snapshot || XactHasExportedSnapshots(); }
+bool is_snapshot_shared() { return *has_imported_snapshot || XactHasExportedSnapshots(); }
 
 bool is_named_snapshot(Snapshot snapshot) {
   const DistributedSnapshot ids = widen_snapshot_ids(list_snapshot_ids(snapshot));
@@ -46,7 +46,7 @@ void note_partition_reads(const QueryDesc& query) {
     absl::flat_hash_set<Oid> table_oids;
     foreach_oid(oid, query.plannedstmt->relationOids) table_oids.insert(oid);
     read_table_oids->insert(table_oids.begin(), table_oids.end());
-    if (!table_oids.empty() && (has_created_snapshot || is_snapshot_shared()) &&
+    if (!table_oids.empty() && (*has_created_snapshot || is_snapshot_shared()) &&
         is_named_snapshot(query.snapshot)) {
       check_children_are_unchanged(query.snapshot,
                                    [&](Oid oid) { return table_oids.contains(oid); });
@@ -59,21 +59,15 @@ void note_snapshot_import(Node* statement) {
   const VariableSetStmt& setting = *castNode(VariableSetStmt, statement);
   if (setting.kind != VAR_SET_MULTI || std::string_view(setting.name) != "TRANSACTION SNAPSHOT")
     return;
-  has_imported_snapshot = true;
+  *has_imported_snapshot = true;
   adopt_exporter_shards(strVal(&linitial_node(A_Const, setting.args)->val));
 }
 
 void check_partition_reads(Snapshot snapshot) {
-  has_created_snapshot = true;
+  *has_created_snapshot = true;
   if (!is_snapshot_shared() && read_table_oids->empty()) return;
   check_children_are_unchanged(
       snapshot, [](Oid oid) { return is_snapshot_shared() || read_table_oids->contains(oid); });
-}
-
-void reset_partition_reads() {
-  read_table_oids->clear();
-  has_imported_snapshot = false;
-  has_created_snapshot = false;
 }
 
 }  // namespace mpp

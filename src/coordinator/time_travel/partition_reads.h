@@ -20,7 +20,4 @@ void note_snapshot_import(Node* statement);
 // snapshot is listed, so that note_partition_reads() detects each later change. Throws Error.
 void check_partition_reads(Snapshot snapshot);
 
-// Called at the end of each transaction.
-void reset_partition_reads();
-
 }  // namespace mpp

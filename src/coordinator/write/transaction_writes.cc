@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session_state/transaction_local.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -12,16 +13,14 @@ extern "C" {
 namespace mpp {
 namespace {
 
-std::optional<TransactionWrites> current_writes;
+TransactionLocal<TransactionWrites> current_writes;
 
 }  // namespace
 
-TransactionWrites& get_transaction_writes() {
-  return current_writes ? *current_writes : current_writes.emplace();
-}
+TransactionWrites& get_transaction_writes() { return *current_writes; }
 
 void prepare_for_utility_statement(const Node* statement) {
-  if (!current_writes) return;
+  if (current_writes.find_value() == nullptr) return;
   current_writes->pending_references.clear();
   const bool starts_savepoint =
       IsA(statement, TransactionStmt) &&
@@ -32,18 +31,15 @@ void prepare_for_utility_statement(const Node* statement) {
     current_writes->buffers.flush_all();
 }
 
-void discard_transaction_writes() { current_writes.reset(); }
-
-void discard_subtransaction_writes(SubTransactionId subtransaction_id) {
-  if (!current_writes) return;
-  current_writes->buffers.discard_subtransaction(subtransaction_id);
+void TransactionWrites::discard_subtransaction(SubTransactionId subtransaction_id) {
+  buffers.discard_subtransaction(subtransaction_id);
   // The caches record locks and removals, which the rollback undoes.
-  current_writes->row_caches.clear();
-  current_writes->pending_references.clear();
-  std::erase_if(current_writes->running_modifications,
+  row_caches.clear();
+  pending_references.clear();
+  std::erase_if(running_modifications,
                 [&](SubTransactionId id) { return id >= subtransaction_id; });
-  current_writes->speculative_conflict.reset();
-  current_writes->checked_exclusion_oid = InvalidOid;
+  speculative_conflict.reset();
+  checked_exclusion_oid = InvalidOid;
 }
 
 void note_partition_move(Oid partition_oid, CommandId command_id) {

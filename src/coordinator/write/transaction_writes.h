@@ -27,6 +27,8 @@ struct RowMove {
 
 // All that the session keeps about rows of distributed tables during one transaction.
 struct TransactionWrites {
+  void discard_subtransaction(SubTransactionId subtransaction_id);
+
   WriteBuffers buffers;
   RowCaches row_caches{buffers};
   // By referencing table. Cleared before each utility statement, which may change the keys.
@@ -86,11 +88,6 @@ inline bool may_have_own_changes(Relation table) {
 // Called before a statement that may change the definition of a table, or start a savepoint.
 // Throws Error or PostgresError.
 void prepare_for_utility_statement(const Node* statement);
-// Called when the transaction ends.
-void discard_transaction_writes();
-// Called when a subtransaction is rolled back.
-void discard_subtransaction_writes(SubTransactionId subtransaction_id);
-
 // The data nodes do not distinguish a move to another partition from a move to another shard, which
 // is a plain update to PostgreSQL, and do not link a moved row to its later versions. The session
 // therefore notes which commands may have moved any row out of a partition. Throws PostgresError.

@@ -11,6 +11,7 @@
 #include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/session_memory.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/restricted_role_scope.h"
@@ -373,14 +374,20 @@ class CheckedTable {
 };
 
 // A caller keeps its own reference, because an index's function may abort a subtransaction.
-std::map<StorageId, std::shared_ptr<CheckedTable>> checked_tables;
+struct CheckedTables : std::map<StorageId, std::shared_ptr<CheckedTable>> {
+  void discard_subtransaction(SubTransactionId first_id) {
+    std::erase_if(*this, [&](const auto& entry) { return entry.second->is_used_since(first_id); });
+  }
+};
+
+TransactionLocal<CheckedTables> checked_tables;
 
 // Returns null if the table has no checked index.
 std::shared_ptr<CheckedTable> lock_table(Relation table) {
   if (!has_checked_index(table)) return nullptr;
   const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table);
   const StorageId storage_id = descriptor->schema.storage_id;
-  if (!checked_tables.contains(storage_id)) {
+  if (!checked_tables->contains(storage_id)) {
     // The keys are valid only under the lock, which a cursor that fails would release.
     const absl::Cleanup restore_owner =
         [owner = std::exchange(CurrentResourceOwner, CurTransactionResourceOwner)] {
@@ -388,10 +395,10 @@ std::shared_ptr<CheckedTable> lock_table(Relation table) {
         };
     call_postgres(
         [&] { LockDatabaseObject(RelationRelationId, RelationGetRelid(table), 0, ExclusiveLock); });
-    checked_tables[storage_id] = std::make_shared<CheckedTable>(descriptor);
+    (*checked_tables)[storage_id] = std::make_shared<CheckedTable>(descriptor);
   }
-  checked_tables[storage_id]->note_use();
-  return checked_tables[storage_id];
+  (*checked_tables)[storage_id]->note_use();
+  return (*checked_tables)[storage_id];
 }
 
 }  // namespace
@@ -449,11 +456,6 @@ void validate_checked_index(Relation table, Relation index) {
   const absl::flat_hash_set<int64_t> no_locators;
   ConflictIndex rows(index, std::move(*rule), no_locators);
   RowLoader(table, index, rows, DuplicateKeyAction::kReportIndexBuild).load_table();
-}
-
-void discard_index_checks(SubTransactionId first_id) {
-  std::erase_if(checked_tables,
-                [&](const auto& entry) { return entry.second->is_used_since(first_id); });
 }
 
 }  // namespace mpp

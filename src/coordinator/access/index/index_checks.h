@@ -37,8 +37,4 @@ std::optional<int64_t> find_conflicting_row(Relation table, Relation index, cons
 // Throws if the table's rows violate the constraint of an index that is being built.
 void validate_checked_index(Relation table, Relation index);
 
-// Called when a transaction ends or a subtransaction aborts. Discards the keys of each table that
-// this or a later subtransaction has locked, read or written. Does not throw.
-void discard_index_checks(SubTransactionId first_id);
-
 }  // namespace mpp

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "coordinator/access/key_order/key_changes.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "coordinator/write/transaction_writes.h"
 
 extern "C" {
@@ -94,7 +95,14 @@ struct Command {
   bool needs_order = false;
 };
 
-std::map<CommandId, Command> commands;
+struct Commands : std::map<CommandId, Command> {
+  void discard_subtransaction(SubTransactionId first_id) {
+    std::erase_if(*this,
+                  [&](const auto& entry) { return entry.second.subtransaction_id >= first_id; });
+  }
+};
+
+TransactionLocal<Commands> commands;
 
 }  // namespace
 
@@ -114,7 +122,7 @@ void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row
   if (get_transaction_writes().running_modifications.empty() ||
       describe_table(relation)->schema.unique_keys.empty())
     return;
-  Command& command = commands[command_id];
+  Command& command = (*commands)[command_id];
   command.start_row(relation);
   VersionBatch& batch = command.add_version(relation, VersionKind::kOld);
   for (size_t index = 0; index < batch.columns.size(); ++index) {
@@ -125,11 +133,11 @@ void note_old_keys(Relation relation, CommandId command_id, const CachedRow& row
   batch.values.end_row();
 }
 
-void expect_insertions(CommandId command_id) { commands[command_id].may_insert = true; }
+void expect_insertions(CommandId command_id) { (*commands)[command_id].may_insert = true; }
 
 void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot) {
-  const auto entry = commands.find(command_id);
-  if (entry == commands.end()) return;
+  const auto entry = commands->find(command_id);
+  if (entry == commands->end()) return;
   Command& command = entry->second;
   if (!command.expects_new_version) {
     if (!command.may_insert || !has_ordered_key_triggers(relation) ||
@@ -142,9 +150,9 @@ void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot
 }
 
 void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator) {
-  const auto entry = commands.find(command_id);
+  const auto entry = commands->find(command_id);
   // Only an earlier row can have taken the key too soon.
-  if (entry == commands.end() || entry->second.row_count == 0 ||
+  if (entry == commands->end() || entry->second.row_count == 0 ||
       !has_ordered_key_triggers(relation))
     return;
   note_old_keys(relation, command_id, get_row_cache(relation).load_row(locator));
@@ -152,14 +160,8 @@ void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator)
 }
 
 void check_updated_keys(CommandId command_id) {
-  const auto entry = commands.extract(command_id);
+  const auto entry = commands->extract(command_id);
   if (entry && entry.mapped().row_count > 1) entry.mapped().check_keys();
-}
-
-void discard_updated_keys(SubTransactionId subtransaction_id) {
-  std::erase_if(commands, [&](const auto& entry) {
-    return entry.second.subtransaction_id >= subtransaction_id;
-  });
 }
 
 }  // namespace mpp

@@ -1,7 +1,7 @@
 #pragma once
 
 // Collects the KeyChanges of the statements that PostgreSQL's executor runs. The functions throw
-// Error or PostgresError, except for the last.
+// Error or PostgresError.
 
 #include "coordinator/write/row_cache.h"
 
@@ -23,7 +23,5 @@ void note_new_keys(Relation relation, CommandId command_id, TupleTableSlot* slot
 void note_deleted_keys(Relation relation, CommandId command_id, int64_t locator);
 // Called when the command has made all its changes.
 void check_updated_keys(CommandId command_id);
-// Forgets the commands of this subtransaction and its descendants.
-void discard_updated_keys(SubTransactionId subtransaction_id);
 
 }  // namespace mpp

@@ -12,6 +12,7 @@
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -125,7 +126,7 @@ void roll_back_subtransactions(SubTransactionId first_id) {
   note_subtransaction_rollback(transaction_state.context.gxid, ranges.back());
 }
 
-std::optional<DistributedSnapshot> past_snapshot;
+TransactionLocal<std::optional<DistributedSnapshot>> past_snapshot;
 
 }  // namespace
 
@@ -176,14 +177,14 @@ ShardRoute register_written_shard(ShardId shard_id) {
 void note_shared_table_use() { transaction_state.has_used_shared_table = true; }
 
 void set_past_snapshot(std::optional<DistributedSnapshot> snapshot) noexcept {
-  past_snapshot = std::move(snapshot);
+  *past_snapshot = std::move(snapshot);
 }
 
-bool is_reading_past() noexcept { return past_snapshot.has_value(); }
+bool is_reading_past() noexcept { return past_snapshot->has_value(); }
 
 TransactionContext make_read_context(Snapshot snapshot) {
   TransactionContext context = make_current_read_context(snapshot);
-  if (past_snapshot) context.snapshot = *past_snapshot;
+  if (const std::optional<DistributedSnapshot>& past = *past_snapshot) context.snapshot = *past;
   return context;
 }
 
@@ -194,7 +195,7 @@ TransactionContext make_current_read_context(Snapshot snapshot) {
 }
 
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id) {
-  if (past_snapshot)
+  if (is_reading_past())
     throw Error(sqlstate::kFeatureNotSupported, "cannot write while mpp.read_as_of is set");
   prepare_write();
   note_subtransaction_write(transaction_state.context.gxid);

@@ -35,7 +35,8 @@ TransactionContext make_current_read_context(Snapshot snapshot);
 // The same, but with the snapshot of set_past_snapshot() if there is one.
 TransactionContext make_read_context(Snapshot snapshot);
 
-// Makes all reads use a retained snapshot, which the caller has pinned, and all writes fail.
+// Makes the transaction's reads use a retained snapshot, which the caller has pinned, and its
+// writes fail.
 void set_past_snapshot(std::optional<DistributedSnapshot> snapshot) noexcept;
 bool is_reading_past() noexcept;
 

@@ -14,6 +14,7 @@
 #include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/changes/past_privileges.h"
 #include "coordinator/query/changes/table_history.h"
+#include "coordinator/session_state/transaction_local.h"
 #include "coordinator/time_travel/automatic_snapshots.h"
 #include "coordinator/time_travel/retired_storages.h"
 #include "postgres/catalog_rows.h"
@@ -37,12 +38,12 @@ namespace {
 char* read_as_of;
 
 // The value of `read_as_of` at the transaction's first query, and the snapshot that it names.
-std::optional<std::string> selected_name;
+TransactionLocal<std::optional<std::string>> selected_name;
 PastSnapshot selected_snapshot;
 
 using SharedDescriptor = std::shared_ptr<const TableDescriptor>;
 // By the tables' current descriptors.
-absl::flat_hash_map<SharedDescriptor, SharedDescriptor> past_descriptors;
+TransactionLocal<absl::flat_hash_map<SharedDescriptor, SharedDescriptor>> past_descriptors;
 
 bool is_past_requested() { return *read_as_of != '\0' || is_reading_past(); }
 
@@ -52,14 +53,14 @@ SharedDescriptor describe_past_table(Relation table) {
   const DistributedSnapshot& past = selected_snapshot.state.snapshot;
   SharedDescriptor current = describe_table(table);
   if (past.is_finished(get_creator_gxid(current->schema.storage_id))) return current;
-  if (const auto entry = past_descriptors.find(current); entry != past_descriptors.end())
+  if (const auto entry = past_descriptors->find(current); entry != past_descriptors->end())
     return entry->second;
   const std::optional<RetiredStorage> storage = find_retired_storage(table->rd_id, past);
   const SharedDescriptor descriptor =
       storage ? std::make_shared<TableDescriptor>(describe_retired_storage(
                     table, *storage, selected_snapshot.state, selected_snapshot.name))
               : current;
-  return past_descriptors[current] = descriptor;
+  return (*past_descriptors)[current] = descriptor;
 }
 
 // A default partition has the rows of the partitions that were created since, and a partition may
@@ -80,9 +81,9 @@ void disable_constraint_optimizations() {
 
 void select_snapshot(Snapshot reader) {
   if (is_past_requested()) disable_constraint_optimizations();
-  if (selected_name == read_as_of) return;
+  if (*selected_name == read_as_of) return;
   const bool is_past = *read_as_of != '\0';
-  if (selected_name || (is_past && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
+  if (*selected_name || (is_past && TransactionIdIsValid(GetTopTransactionIdIfAny()))) {
     constexpr std::string_view kActiveTransaction = "25001";
     throw Error(kActiveTransaction,
                 "mpp.read_as_of has changed after the transaction's first query or write", {},
@@ -92,7 +93,7 @@ void select_snapshot(Snapshot reader) {
     selected_snapshot = resolve_past_snapshot(read_as_of, reader);
     set_past_snapshot(selected_snapshot.state.snapshot);
   }
-  selected_name = read_as_of;
+  *selected_name = read_as_of;
 }
 
 void refuse_write(const char* command_name) {
@@ -268,12 +269,6 @@ void prepare_past_utility(Node* statement) {
     select_snapshot(GetActiveSnapshot());
     check_table(table_oid);
   });
-}
-
-void reset_time_travel() {
-  selected_name.reset();
-  past_descriptors.clear();
-  set_past_snapshot(std::nullopt);
 }
 
 }  // namespace mpp

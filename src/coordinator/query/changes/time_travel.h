@@ -31,7 +31,4 @@ void prevent_past_writes();
 void prepare_past_query(QueryDesc& query);
 void prepare_past_utility(Node* statement);
 
-// Called at the end of each transaction.
-void reset_time_travel();
-
 }  // namespace mpp

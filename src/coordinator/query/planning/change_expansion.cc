@@ -406,21 +406,19 @@ void track_row_types(Query* statement) {
   }
 }
 
-Oid expand_change_calls(Query* statement) {
+PlannedStmt* plan_with_change_scans(PlannerCall call, PlannerStage next_stage) {
   ChangeCalls calls;
-  collect_calls(as_node(statement), &calls);
-  if (calls.function_oid == InvalidOid) return InvalidOid;
-  lock_row_types(statement, calls);
-  expand_calls(as_node(statement), &calls);
-  return calls.function_oid;
-}
-
-void add_change_dependencies(PlannedStmt* plan, Oid function_oid) {
+  collect_calls(as_node(call.query), &calls);
+  if (calls.function_oid == InvalidOid) return next_stage(call);
+  lock_row_types(call.query, calls);
+  expand_calls(as_node(call.query), &calls);
+  PlannedStmt* plan = next_stage(call);
   PlanInvalItem* item = makeNode(PlanInvalItem);
   item->cacheId = PROCOID;
-  item->hashValue = hash_function_oid(function_oid);
+  item->hashValue = hash_function_oid(calls.function_oid);
   plan->invalItems = lappend(plan->invalItems, item);
   plan->dependsOnRole = true;
+  return plan;
 }
 
 }  // namespace mpp

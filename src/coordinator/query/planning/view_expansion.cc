@@ -92,4 +92,12 @@ void refuse_unexpanded_view(Query& query, int index) {
                  entry.eref->aliasname));
 }
 
+PlannedStmt* plan_with_expanded_views(PlannerCall call, PlannerStage next_stage) {
+  const ViewDependencies views = expand_incremental_views(call.query);
+  PlannedStmt* plan = next_stage(call);
+  plan->relationOids = list_concat(plan->relationOids, views.relation_oids);
+  plan->dependsOnRole |= views.relation_oids != NIL;
+  return plan;
+}
+
 }  // namespace mpp
