@@ -7,6 +7,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 ## Architecture and operation
 
 - [The overall architecture](architecture.md)
+- [The statement pipeline](statement-pipeline.md)
 - [The engine inside a PostgreSQL server](data-node-host.md)
 - [Where a table's storage id, placement and keys live](table-catalog.md)
 - [Extensible formats, the cluster version and the table design](extensible-formats.md)

@@ -388,6 +388,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A function's handler caught the cast of its own result](plpgsql_return_cast_in_handler.md)
 - [Unreached PL/pgSQL statements ran calls and took locks](plpgsql_unreached_statement.md)
 - [A damaged block of `global/9883` or `global/9884` failed every backup](position_file_is_not_rewritten.md)
+- [Three bugs of PostgreSQL 18.6 omitted, invented or showed rows](postgres_18_6.md)
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
 - [A standby of 0.3.0 was promoted under cluster version 7, and nothing served](previous_standby_is_promoted.md)
 - [ADD PRIMARY KEY reported a NULL before a duplicate](primary_key_error_order.md)
@@ -540,6 +541,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A stalled standby accepted a dropped or revoked role](stalled_standby_accepts_dropped_role.md)
 - [A stalled standby ignores a new cast between built-in types](stalled_standby_ignores_new_cast.md)
 - [A stalled standby used an old catalog](stalled_standby_uses_old_catalog.md)
+- [A standby and its coordinator disagreed on the order of two commits](standby_commit_order.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
 - [Clients of the standby waited without a limit for its hanging disk](standby_disk_blocks_clients.md)
 - [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
@@ -595,6 +597,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A query over the first rows of an unbounded recursive CTE does not end](unbounded_recursion_never_ends.md)
 - [A duplicate committed through code that the check of an index's names did not follow](unfollowed_code_admits_duplicate.md)
 - [One call that could not be interrupted blocked other queries](uninterruptible_call_blocks_queries.md)
+- [A MERGE from a UNION ALL lost a concurrent update](union_recheck_loses_update.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
 - [A sequence that had become logged repeated 32 values](unlogged_sequence_repeats.md)
 - [The sequence of an unlogged table started again](unlogged_table_sequence.md)

@@ -15,11 +15,16 @@
 #include "coordinator/hooks/hooks.h"
 #include "coordinator/query/changes/time_travel.h"
 #include "coordinator/query/executor/rescans.h"
+#include "coordinator/query/planning/change_view_dependencies.h"
 #include "coordinator/query/planning/late_renames.h"
 #include "coordinator/query/planning/repeated_functions.h"
 #include "coordinator/time_travel/retired_storages.h"
 #include "coordinator/write/foreign_commits.h"
 #include "postgres/error_boundary.h"
+
+extern "C" {
+#include "catalog/pg_rewrite_d.h"
+}
 
 namespace mpp {
 namespace {
@@ -65,6 +70,8 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   }
   check_internal_access(access, object_oid);
   note_object_access(access, class_oid, object_oid, column_number);
+  if (access == OAT_POST_CREATE && class_oid == RewriteRelationId)
+    replace_row_type_dependencies(object_oid);
   if (class_oid != RelationRelationId || column_number != 0) return;
   if (access == OAT_POST_CREATE) update_local_label(object_oid);
   if (access == OAT_DROP) call_cpp([&] { record_table_drop(object_oid); });

@@ -19,7 +19,11 @@
 #include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/repeated_functions.h"
+#include "coordinator/query/planning/union_rechecks.h"
 #include "coordinator/query/planning/view_expansion.h"
+#include "coordinator/server_guards/merge_actions.h"
+#include "coordinator/server_guards/range_pruning.h"
+#include "coordinator/server_guards/upsert_checks.h"
 
 extern "C" {
 #include "optimizer/paths.h"
@@ -86,6 +90,8 @@ constexpr Stage<PlannerCall, PlannedStmt*> kPlannerStages[] = {
     run_attempts<plan_with_consistent_members>,
     // Needs the dependencies that the expansions add to the plan.
     check_plan<check_past_plan>,
+    // Adds the conditions of views, which the later stages must see.
+    plan_with_upsert_checks,
     run_before<redirect_query_size_functions>,
     replace_query<simplify_concurrent_refresh>,
     // Precedes the expansions, whose own uses of ctids need no guard.
@@ -102,6 +108,8 @@ constexpr Stage<PlannerCall, PlannedStmt*> kPlannerStages[] = {
     plan_modification,
     // The later stages get only what the data nodes cannot run.
     plan_distributed_query,
+    run_before<guard_merge_actions>,
+    plan_with_separate_unions,
     run_around<plan_table_copy_as_owner>,
 };
 
@@ -118,6 +126,7 @@ void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
   guard_inlined_ctid_conditions(root, *relation);
   hide_index_scans(relation_oid, relation);
   hide_current_constraints(*root->parse, relation_oid, relation);
+  guard_range_pruning(relation);
   if (relation->part_scheme != nullptr) check_repeated_partitions(root, relation_oid, relation);
 }
 

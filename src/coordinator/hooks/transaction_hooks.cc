@@ -13,6 +13,7 @@
 #include "coordinator/failover/result_gate.h"
 #include "coordinator/hooks/hooks.h"
 #include "coordinator/query/planning/late_renames.h"
+#include "coordinator/server_guards/commit_order.h"
 #include "coordinator/session_state/transaction_local.h"
 #include "coordinator/write/foreign_commits.h"
 #include "postgres/error_boundary.h"
@@ -44,6 +45,7 @@ constexpr Step kVoteSteps[] = {
 
 // These follow the commits of foreign servers.
 constexpr Step kDecisionSteps[] = {
+    order_heap_commit,
     // Defers cancels, so it is the last.
     call_step<prepare_commit_decision>,
 };

@@ -19,6 +19,7 @@
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/late_renames.h"
+#include "coordinator/server_guards/commit_order.h"
 #include "coordinator/time_travel/partition_reads.h"
 #include "coordinator/time_travel/past_table.h"
 #include "coordinator/write/transaction_writes.h"
@@ -60,6 +61,8 @@ void run_copy_with_renewable_snapshot(UtilityCall call, UtilityStage next_stage)
 
 constexpr Stage<UtilityCall> kUtilityStages[] = {
     order_votes_after_foreign_write,
+    // Precedes the next stage, which defers cancels.
+    run_before<order_prepared_commit>,
     run_before<request_confirmation>,
     run_before<check_tablespace>,
     run_before<prepare_past_utility>,

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "coordinator/query/binder/member_lists.h"
+#include "coordinator/server_guards/range_pruning.h"
 
 extern "C" {
 #include "access/table.h"
@@ -49,6 +50,7 @@ Bitmapset* prune_partitions(Relation table, PartitionDesc partitions, List* rest
                       .nparts = partitions->nparts,
                       .boundinfo = partitions->boundinfo,
                       .partexprs = expressions};
+  guard_range_pruning(&relation);
   return prune_append_rel_partitions(&relation);
 }
 

@@ -421,4 +421,10 @@ PlannedStmt* plan_with_change_scans(PlannerCall call, PlannerStage next_stage) {
   return plan;
 }
 
+List* list_change_row_types(Node* tree) {
+  ChangeCalls calls;
+  collect_calls(tree, &calls);
+  return calls.row_type_oids;
+}
+
 }  // namespace mpp

@@ -12,6 +12,9 @@ namespace mpp {
 // changes.
 PlannedStmt* plan_with_change_scans(PlannerCall call, PlannerStage next_stage);
 
+// Returns the type of the first argument of each call in `tree`.
+List* list_change_row_types(Node* tree);
+
 // Makes the plan cache repeat the parse analysis of `statement` after DDL on a table whose changes
 // it reads. PostgreSQL records no dependency on the table in NULL::table_name. Raises 40001 if a
 // field may have been resolved by a former name. Called after parse analysis.

@@ -196,21 +196,26 @@ PlannedStmt* plan_with_repeated_functions(Query* statement,
     if (!functions.needs_sorted_scans) return plan();
     return call_cpp([&] { return plan_with_sorted_scans([&] { return call_postgres(plan); }); });
   };
-  if (functions.oids == NIL) return plan_statement();
+  PlannedStmt* result = plan_without_inlining(functions.oids, plan_statement);
+  // The plan cache then keeps using custom plans.
+  if (functions.depends_on_parameters) result->planTree->total_cost += disable_cost;
+  return result;
+}
+
+PlannedStmt* plan_without_inlining(List* function_oids, absl::FunctionRef<PlannedStmt*()> plan) {
+  if (function_oids == NIL) return plan();
   List* const enclosing_oids = repeated_function_oids;
   PlannedStmt* volatile result = nullptr;
-  repeated_function_oids = list_concat(functions.oids, enclosing_oids);
+  repeated_function_oids = list_concat(function_oids, enclosing_oids);
   PG_TRY();
   {
-    result = plan_statement();
+    result = plan();
   }
   PG_FINALLY();
   {
     repeated_function_oids = enclosing_oids;
   }
   PG_END_TRY();
-  // The plan cache then keeps using custom plans.
-  if (functions.depends_on_parameters) result->planTree->total_cost += disable_cost;
   return result;
 }
 

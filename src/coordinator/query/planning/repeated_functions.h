@@ -19,6 +19,9 @@ namespace mpp {
 // `statement`.
 PlannedStmt* plan_with_repeated_functions(Query* statement, absl::FunctionRef<PlannedStmt*()> plan);
 
+// The same for the functions `function_oids`.
+PlannedStmt* plan_without_inlining(List* function_oids, absl::FunctionRef<PlannedStmt*()> plan);
+
 bool is_repeated_function(Oid function_oid);
 
 // Returns null unless PostgreSQL would inline `call`, the function of `entry`. Throws
