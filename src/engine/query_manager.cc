@@ -191,7 +191,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
                                       public std::enable_shared_from_this<Query> {
  public:
   Query(NodeQueryManager& manager, StartQuery request)
-      : Job(request.priority),
+      : Job(request.priority, std::chrono::microseconds(request.expected_microseconds)),
         manager_(manager),
         pool_(manager.pool_),
         request_(std::move(request)),

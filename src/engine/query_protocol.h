@@ -29,7 +29,12 @@ struct StartQuery {
   int32_t priority = 0;
   // See ShardMap.
   Gxid fence_gxid = kInvalidGxid;
+  // The processor time that the query is expected to need on each node; see JobQueue. Set from
+  // kExpectedTimeVersion on.
+  uint32_t expected_microseconds = 0;
 };
+
+inline constexpr uint32_t kExpectedTimeVersion = 8;
 
 // Session or dispatcher to data node. Stops the query, which still sends its QueryFinished.
 // Sequence 0 stands for all queries of the session.

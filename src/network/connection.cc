@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 #include <asio/post.hpp>
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 #include <vector>
@@ -131,15 +132,29 @@ void Connection::decode(size_t byte_count) {
   });
 }
 
-void Connection::send(const FrameHeader& header, std::string payload) {
+std::deque<Connection::FrameGroup>& Connection::choose_queue(const FrameHeader& header,
+                                                             SendPriority priority) {
+  if (header.kind == FrameKind::kStreamData) return data_queue_;
+  // The frames of one session stay in order.
+  const auto has_earlier_frame = [&](const FrameGroup& group) {
+    return std::ranges::find(group.session_ids, header.session_id) != group.session_ids.end();
+  };
+  return priority == SendPriority::kLow ||
+                 std::ranges::any_of(low_priority_queue_, has_earlier_frame)
+             ? low_priority_queue_
+             : control_queue_;
+}
+
+void Connection::send(const FrameHeader& header, std::string payload, SendPriority priority) {
   const bool is_in_batch = deferred_flushes.batch_depth > 0;
   {
     const MutexLock lock(mutex_);
     if (is_closed_) return;
-    auto& queue = header.kind == FrameKind::kStreamData ? data_queue_ : control_queue_;
+    auto& queue = choose_queue(header, priority);
     if (queue.empty() || !queue.back().tail.empty() || queue.back().head.size() >= kWriteBytes) {
       queue.emplace_back();
     }
+    if (&queue == &low_priority_queue_) queue.back().session_ids.push_back(header.session_id);
     unflushed_byte_count_ += payload.size();
     append_frame_header(queue.back().head, header, payload.size());
     if (payload.size() <= kMaxCopiedPayloadBytes) {
@@ -183,7 +198,7 @@ void Connection::append_write_buffer(std::string bytes) {
 
 void Connection::fill_write_buffers() {
   size_t byte_count = 0;
-  for (auto* queue : {&control_queue_, &data_queue_}) {
+  for (auto* queue : {&control_queue_, &low_priority_queue_, &data_queue_}) {
     for (; !queue->empty() && byte_count < kWriteBytes; queue->pop_front()) {
       byte_count += queue->front().head.size() + queue->front().tail.size();
       append_write_buffer(std::move(queue->front().head));

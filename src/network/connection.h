@@ -7,12 +7,16 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/mutex.h"
 #include "network/frame.h"
 #include "network/tls_session.h"
 
 namespace mpp {
+
+// The frames of other sessions overtake a control frame of low priority.
+enum class SendPriority : bool { kNormal, kLow };
 
 // Frames on an established socket. The socket is always read, and sending never blocks. Except for
 // send() and flush(), the methods and the callbacks run on the thread of the io_context.
@@ -47,7 +51,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Activity take_activity();
 
   // Frames of other kinds overtake the queued frames of kind kStreamData. Thread-safe.
-  void send(const FrameHeader& header, std::string payload);
+  void send(const FrameHeader& header, std::string payload,
+            SendPriority priority = SendPriority::kNormal);
   // Writes as much as the socket takes, and leaves the rest to the io_context. Thread-safe.
   void flush();
 
@@ -56,8 +61,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct FrameGroup {
     std::string head;
     std::string tail;
+    // Of each frame; only in `low_priority_queue_`.
+    std::vector<uint64_t> session_ids;
   };
 
+  std::deque<FrameGroup>& choose_queue(const FrameHeader& header, SendPriority priority)
+      MPP_REQUIRES(mutex_);
   void read_next();
   void handle_received_bytes(size_t byte_count);
   void decode(size_t byte_count);
@@ -75,6 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Mutex mutex_;
   const std::unique_ptr<TlsSession> tls_;
   std::deque<FrameGroup> control_queue_ ABSL_GUARDED_BY(mutex_);
+  std::deque<FrameGroup> low_priority_queue_ ABSL_GUARDED_BY(mutex_);
   std::deque<FrameGroup> data_queue_ ABSL_GUARDED_BY(mutex_);
   // Bytes whose order on the wire is fixed.
   std::deque<std::string> write_buffers_ ABSL_GUARDED_BY(mutex_);

@@ -10,7 +10,7 @@ namespace mpp {
 namespace {
 
 void validate_header(const FrameHeader& header) {
-  if (header.kind > FrameKind::kRoute) {
+  if (header.kind > FrameKind::kLowPriorityControl) {
     throw_error(sqlstate::kProtocolViolation, "received a frame of unknown kind {}",
                 static_cast<int>(header.kind));
   }

@@ -23,10 +23,12 @@ enum class FrameKind : uint8_t {
   kHeartbeat,
   // Has no payload, and is answered at once by kHeartbeat.
   kPing,
-  // Session to dispatcher: a control message that may wait for those of other sessions.
+  // Session to dispatcher: a kLowPriorityControl that may also wait for further ones.
   kDelayableControl,
   // Session to dispatcher: the destinations of the next frame.
   kRoute,
+  // Session to dispatcher: a control message that those of other sessions may overtake.
+  kLowPriorityControl,
 };
 
 struct FrameHeader {

@@ -296,6 +296,33 @@ TEST_P(MeshTest, ControlOvertakesQueuedStreamData) {
             kDataMessageCount / 2);
 }
 
+TEST_P(MeshTest, OnlyOtherSessionsOvertakeMessagesOfLowPriority) {
+  constexpr uint64_t kReportCount = 4000;
+  constexpr uint64_t kWriterSessionId = kReportCount + 1;
+  TestNode receiver(make_options(0));
+  Proxy proxy(endpoints_[0].port);
+  TestNode coordinator(make_options(kCoordinatorIndex, 60'000, &proxy));
+  coordinator.wait_for(&TestNode::connections);
+  const auto send_message = [&](uint64_t session_id, std::string payload, SendPriority priority) {
+    EXPECT_TRUE(
+        dynamic_cast<TcpMesh&>(*coordinator.mesh)
+            .send_if(
+                {{kCoordinatorIndex, session_id}, {0}, Channel::kControl, std::move(payload)},
+                [] { return true; }, priority));
+  };
+  {
+    const std::lock_guard lock(proxy.mutex);
+    for (uint64_t session_id = 1; session_id <= kReportCount; ++session_id)
+      send_message(session_id, std::string(6000, 'x'), SendPriority::kLow);
+    send_message(kReportCount, "cancel", SendPriority::kNormal);
+    send_message(kWriterSessionId, "prepare", SendPriority::kNormal);
+  }
+  const auto messages = receiver.wait_for(&TestNode::messages, kReportCount + 2);
+  EXPECT_LT(std::ranges::find(messages, "prepare", &Message::payload) - messages.begin(),
+            kReportCount / 2);
+  EXPECT_EQ(messages.back().payload, "cancel");
+}
+
 TEST_P(MeshTest, BothEndsNoticeAOneWayPartitionAndReconnect) {
   TestNode node(make_options(0, 400));
   Proxy proxy(endpoints_[0].port);

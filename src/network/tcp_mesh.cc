@@ -187,20 +187,20 @@ void TcpMesh::send(Message message) {
   }
 }
 
-bool TcpMesh::send_if(Message message, absl::FunctionRef<bool()> condition) {
+bool TcpMesh::send_if(Message message, absl::FunctionRef<bool()> condition, SendPriority priority) {
   Peer& peer = get_peer(message.destination.node_index);
   const MutexLock lock(peer.mutex);
   if (!peer.connection || !condition()) return false;
-  send_frame(*peer.connection, std::move(message));
+  send_frame(*peer.connection, std::move(message), priority);
   return true;
 }
 
-void TcpMesh::send_frame(Connection& connection, Message message) const {
+void TcpMesh::send_frame(Connection& connection, Message message, SendPriority priority) const {
   const Address& coordinator_end =
       options_.node_index == kCoordinatorIndex ? message.source : message.destination;
   connection.send(
       {.kind = get_frame_kind(message.channel), .session_id = coordinator_end.session_id},
-      std::move(message.payload));
+      std::move(message.payload), priority);
 }
 
 void TcpMesh::receive_frame(const Peer& peer, const FrameHeader& header,

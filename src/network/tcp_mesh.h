@@ -32,7 +32,8 @@ class TcpMesh : public Mesh {
 
   // Sends the message if the node is connected and `condition` holds, and returns whether it did.
   // The connection is not replaced between the two. Thread-safe.
-  bool send_if(Message message, absl::FunctionRef<bool()> condition);
+  bool send_if(Message message, absl::FunctionRef<bool()> condition,
+               SendPriority priority = SendPriority::kNormal);
   // Joins the network thread; no callback runs afterwards.
   void stop();
   // Closes the connection, which is then established again. For the network thread.
@@ -87,7 +88,8 @@ class TcpMesh : public Mesh {
   void open_port();
   Peer& get_peer(NodeIndex node_index);
   [[nodiscard]] bool is_coordinator_link(const Peer& peer) const;
-  void send_frame(Connection& connection, Message message) const;
+  void send_frame(Connection& connection, Message message,
+                  SendPriority priority = SendPriority::kNormal) const;
   void receive_frame(const Peer& peer, const FrameHeader& header, std::string payload) const;
 
   asio::awaitable<void> accept_connections();

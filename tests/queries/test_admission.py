@@ -16,7 +16,9 @@ ENDLESS_JOIN = "SELECT count(*) FROM large a, large b WHERE a.md5 || b.md5 = ''"
 
 @pytest.fixture(scope="module")
 def module_cluster(start_module_cluster):
-    cluster = start_module_cluster(1, {"mpp.max_running_queries": 1, "mpp.peer_timeout": "60s"})
+    # The queue is filled with queries that are estimated to be large, but take microseconds.
+    settings = {"mpp.max_running_queries": 1, "mpp.enable_measured_costs": "off"}
+    cluster = start_module_cluster(1, settings | {"mpp.peer_timeout": "60s"})
     cluster.execute(
         f"""
         CREATE TABLE large AS
@@ -213,6 +215,30 @@ def test_query_in_the_message_of_a_cursor_is_admitted(cluster):
         " FROM mpp.queries WHERE pid = pg_backend_pid()"
     )
     assert cursor.set_result(-1).fetchall() == [(True,)]
+
+
+def test_query_that_was_measured_as_small_does_not_queue_behind_large_ones(start_cluster):
+    # A query is small by its processor time per thread, so this leaves a margin for slow builds.
+    settings = {"mpp.max_running_queries": 1, "mpp.executor_threads": 64, "mpp.peer_timeout": "60s"}
+    cluster = start_cluster(1, settings)
+    connection = cluster.connect()
+    connection.execute("""CREATE TABLE totals WITH (autovacuum_enabled = off) AS
+                          SELECT generate_series(1, 100) AS id; ANALYZE totals""")
+    set_estimated_row_counts(connection, {"totals": 1e9})
+    report = "SELECT count(*) FROM totals WHERE id <> {}"
+    unmeasured_report = "SELECT sum(id) FROM totals"
+    for _ in range(5):
+        assert connection.execute(report.format(1)).fetchone() == (99,)
+    with cluster.data_nodes[0].pause():
+        futures = [start_query(cluster, unmeasured_report, "running")[1] for _ in range(4)]
+        futures.append(start_query(cluster, unmeasured_report, "queued")[1])
+        # The measurement applies to other sessions and constants.
+        _, small_future = start_query(cluster, report.format(2), "running")
+        _, estimated_future = start_query(
+            cluster, report.format(3), "queued", options="-c mpp.enable_measured_costs=off"
+        )
+    assert small_future.result() == estimated_future.result() == (99,)
+    assert {future.result() for future in futures} == {(5050,)}
 
 
 def test_admission_uses_the_memory_limit_of_the_smallest_data_node(start_cluster):

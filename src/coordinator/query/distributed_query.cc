@@ -11,6 +11,7 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/node_use.h"
+#include "coordinator/cluster/shared/query_costs.h"
 #include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/node_assignment.h"
 #include "coordinator/query/query_settings.h"
@@ -20,6 +21,7 @@
 #include "execution/operators/returned_rows.h"
 #include "execution/spill_file.h"
 #include "planner/cached_broadcasts.h"
+#include "planner/cost_history.h"
 #include "planner/exchange_limits.h"
 #include "planner/memory_estimate.h"
 #include "planner/node_placeholders.h"
@@ -40,12 +42,6 @@ namespace {
 constexpr uint32_t kMinSharingQueryCount = 16;
 // Without spare replicas, only a refusal is repeated, and that comes within the first rows.
 constexpr size_t kMaxUnreplicatedHistoryBytes = size_t{1} << 20;
-
-double sum_estimated_rows(const PlanNode& node) {
-  double row_count = node.estimated_row_count;
-  for (const PlanNode& child : node.children) row_count += sum_estimated_rows(child);
-  return row_count;
-}
 
 bool has_copy_scan(const PlanNode& node) {
   return std::holds_alternative<CopyScanOperator>(node.operation) ||
@@ -96,33 +92,50 @@ std::optional<ReturnedRows::SpillOptions> get_spill_options() {
   return ReturnedRows::SpillOptions{make_session_spill_directory(), check_for_interrupts};
 }
 
-AdmissionRequest make_admission_request(const QueryPlan& plan) {
-  double row_count = 0;
-  visit_roots(plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
-  return {estimate_node_memory(plan), row_count, has_copy_scan(plan.root)};
-}
+// What a query is expected to need. All its attempts share it.
+struct QueryEstimate {
+  explicit QueryEstimate(const QueryPlan& plan)
+      : shape(hash_plan_shape(plan)),
+        request{estimate_node_memory(plan), sum_estimated_rows(plan), has_copy_scan(plan.root)} {
+    // The plan of a load says nothing about the size of its input.
+    if (!request.is_load) request.measured_time = find_measured_time(shape);
+  }
+
+  // Returns StartQuery::expected_microseconds.
+  [[nodiscard]] uint32_t get_node_microseconds(size_t node_count) const {
+    if (get_cluster_version() < kExpectedTimeVersion) return 0;
+    return std::min<int64_t>(request.estimate_node_time(node_count) / std::chrono::microseconds(1),
+                             UINT32_MAX);
+  }
+
+  uint64_t shape;
+  AdmissionRequest request;
+};
 
 // One attempt to run a plan whose nodes have been chosen.
 class RunningQuery final : public DistributedQuery {
  public:
-  RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
-               std::vector<ExternalSource> external_sources, SessionSettings settings,
-               bool is_analyzed, bool is_read_only)
+  RunningQuery(std::shared_ptr<const QueryPlan> plan, const QueryEstimate& estimate,
+               TransactionContext transaction, std::vector<ExternalSource> external_sources,
+               SessionSettings settings, bool is_analyzed, bool is_read_only)
       : is_analyzed_(is_analyzed) {
     node_indexes_ = list_participants(*plan);
     use_.emplace(node_indexes_);
-    grant_.emplace(make_admission_request(*plan));
-    const bool shares_packets = is_read_only &&
+    grant_.emplace(estimate.request);
+    const bool shares_packets = is_read_only && !estimate.request.is_small() &&
                                 node_indexes_.size() >= get_packet_sharing_node_count() &&
                                 estimate_running_query_count() >= kMinSharingQueryCount;
-    const Urgency urgency = shares_packets ? Urgency::kDelayable : Urgency::kImmediate;
+    Urgency urgency = is_read_only ? Urgency::kLowPriority : Urgency::kImmediate;
+    if (shares_packets) urgency = Urgency::kDelayable;
     registration_.emplace(node_indexes_);
     record_query_dispatch(registration_->get_query_id(), node_indexes_.size());
     if (!node_indexes_.empty()) {
+      measurement_.emplace(registration_->get_query_id(), estimate.shape, node_indexes_.size());
       notify_nodes(node_indexes_,
                    StartQuery{registration_->get_query_id(), std::move(transaction),
                               encode_plan(*plan), settings, is_analyzed, MyProcPid, shares_packets,
-                              grant_->get_node_priority(), get_shard_map()->fence_gxid},
+                              grant_->get_node_priority(), get_shard_map()->fence_gxid,
+                              estimate.get_node_microseconds(node_indexes_.size())},
                    urgency);
     }
     execution_ =
@@ -157,6 +170,7 @@ class RunningQuery final : public DistributedQuery {
           wait_for_messages();
           return FetchResult::kBlocked;
         case FetchResult::kFinished:
+          if (measurement_) measurement_->mark_complete();
           stop_execution();
           break;
       }
@@ -179,7 +193,9 @@ class RunningQuery final : public DistributedQuery {
 
   FetchResult try_fetch_batch(Batch& batch) override {
     registration_->check_for_errors();
-    return execution_->fetch(batch);
+    const FetchResult result = execution_->fetch(batch);
+    if (result == FetchResult::kFinished && measurement_) measurement_->mark_complete();
+    return result;
   }
 
   [[nodiscard]] QueryId get_query_id() const override { return registration_->get_query_id(); }
@@ -196,6 +212,7 @@ class RunningQuery final : public DistributedQuery {
     execution_.reset();
     if (is_analyzed_) collect_node_statistics();
     registration_.reset();
+    measurement_.reset();
     use_.reset();
     grant_.reset();
   }
@@ -223,6 +240,7 @@ class RunningQuery final : public DistributedQuery {
   std::unique_ptr<PostgresEvaluator> postgres_evaluator_ = make_local_postgres_evaluator();
   std::optional<AdmissionGrant> grant_;
   std::optional<NodeUse> use_;
+  std::optional<CostMeasurement> measurement_;
   std::optional<QueryRegistration> registration_;
   std::unique_ptr<RootExecution> execution_;
 };
@@ -239,7 +257,8 @@ class RetryingQuery final : public DistributedQuery {
         is_analyzed_(is_analyzed),
         has_arbitrary_rows_(has_arbitrary_rows),
         is_deterministic_(has_fixed_rows(plan_->root, may_vary_between_attempts)),
-        grant_(make_admission_request(*plan_)),
+        estimate_(*plan_),
+        grant_(estimate_.request),
         sources_(std::move(external_sources), get_session_memory_limit_bytes()),
         returned_rows_(retry_.has_spare_replicas()
                            ? ReturnedRows(get_session_memory_limit_bytes(), get_spill_options())
@@ -389,7 +408,7 @@ class RetryingQuery final : public DistributedQuery {
     start_matching();
     retry_.start_attempt();
     if (!settings_) settings_ = capture_session_settings();
-    attempt_.emplace(assign_nodes(), transaction_, sources_.create_readers(), *settings_,
+    attempt_.emplace(assign_nodes(), estimate_, transaction_, sources_.create_readers(), *settings_,
                      is_analyzed_,
                      /*is_read_only=*/true);
   }
@@ -421,6 +440,7 @@ class RetryingQuery final : public DistributedQuery {
   const bool has_arbitrary_rows_;
   // A repetition returns its new rows at once, so it needs no disk space for the whole result.
   const bool is_deterministic_;
+  const QueryEstimate estimate_;
   // Spans all attempts, so that nodes are chosen after admission, and a repetition does not queue.
   std::optional<AdmissionGrant> grant_;
   // Those of the first attempt, since the session of a cursor can change its own.
@@ -450,7 +470,8 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start(
                                            std::move(external_sources), is_analyzed,
                                            has_arbitrary_rows);
   }
-  return std::make_unique<RunningQuery>(std::move(plan), std::move(transaction),
+  const QueryEstimate estimate(*plan);
+  return std::make_unique<RunningQuery>(std::move(plan), estimate, std::move(transaction),
                                         std::move(external_sources), capture_session_settings(),
                                         is_analyzed,
                                         /*is_read_only=*/false);

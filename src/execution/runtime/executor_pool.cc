@@ -9,9 +9,6 @@
 namespace mpp {
 namespace {
 
-// Long enough to amortize reloading the caches after a switch between queries; see
-// journal/main-job-on-shards.md.
-constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(16);
 // The delay of small messages for each queued job per thread. If jobs queue here, the receivers are
 // probably busy too, and would not process an earlier message any sooner.
 constexpr std::chrono::milliseconds kSendDelayPerJob{25};
@@ -56,7 +53,7 @@ void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
     const MutexLock lock(mutex_);
     update_work_times(TaskClock::now());
     if (is_stopped_ || !queue_.push_job(job, is_urgent, update_time_)) return;
-    if (busy_thread_count_ == thread_count_) return;
+    if (busy_thread_count_ == thread_count_) return update_time_slice();
   }
   queue_changed_.notify_one();
 }
@@ -71,6 +68,12 @@ void ExecutorPool::update_work_times(TaskClock::time_point now) {
   const TaskClock::duration elapsed = now - std::exchange(update_time_, now);
   work_times_.busy_time += elapsed * static_cast<int64_t>(busy_thread_count_);
   work_times_.queued_time += elapsed * static_cast<int64_t>(queue_.get_job_count());
+}
+
+void ExecutorPool::update_time_slice() {
+  time_slice_.store(
+      busy_thread_count_ < thread_count_ ? JobQueue::kMaxTimeSlice : queue_.get_time_slice(),
+      std::memory_order_relaxed);
 }
 
 void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
@@ -111,15 +114,17 @@ void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
     waiting_workers_.erase(entry);
     // The job may have other work, or other waiting workers.
     queue_.push_job(std::move(job), false, update_time_);
+    update_time_slice();
     return update_send_delay(lock);
   }
   if (job->thread_count_++ == 0) ++running_job_count_;
   worker.job = std::move(job);
   worker.slice_start = update_time_;
+  update_time_slice();
   update_send_delay(lock);
   lock.unlock();
   current_worker_ = &worker;
-  const bool is_ready = worker.job->run(worker.slice_start + kTimeSlice);
+  const bool is_ready = worker.job->run(worker.slice_start + JobQueue::kMaxTimeSlice);
   current_worker_ = nullptr;
   lock.lock();
   if (--worker.job->thread_count_ == 0) --running_job_count_;
@@ -148,6 +153,7 @@ void ExecutorPool::update_send_delay(Lock& lock) {
 void ExecutorPool::end_time_slice(Worker& worker) {
   update_work_times(TaskClock::now());
   --busy_thread_count_;
+  update_time_slice();
   queue_.add_run_time(*worker.job, update_time_ - std::exchange(worker.slice_start, update_time_));
 }
 
@@ -162,6 +168,7 @@ void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
   if (!is_stopped_ && (!queue_.is_empty() || busy_thread_count_ == thread_count_)) {
     waiting_workers_.emplace(worker.job.get(), &worker);
     queue_.push_job(worker.job, false, TaskClock::now());
+    update_time_slice();
     queue_changed_.notify_one();
     worker.resumed.wait(lock,
                         [&]() MPP_REQUIRES(mutex_) { return worker.is_resumed || is_stopped_; });
@@ -189,9 +196,17 @@ size_t count_available_threads(size_t task_count) {
                   task_count + idle_count);
 }
 
+bool has_time_slice_ended(TaskClock::time_point deadline) {
+  if (const ExecutorPool::Worker* worker = ExecutorPool::current_worker_) {
+    deadline = std::min(
+        deadline, worker->slice_start + worker->pool.time_slice_.load(std::memory_order_relaxed));
+  }
+  return TaskClock::now() >= deadline;
+}
+
 void yield_time_slice() {
   ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
-  if (worker == nullptr || TaskClock::now() < worker->slice_start + kTimeSlice) return;
+  if (worker == nullptr || !has_time_slice_ended(TaskClock::time_point::max())) return;
   ExecutorPool& pool = worker->pool;
   ExecutorPool::Lock lock(pool.mutex_);
   if (pool.queue_.is_empty()) {

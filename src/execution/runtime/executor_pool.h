@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <map>
@@ -12,6 +13,10 @@
 #include "network/send_delay.h"
 
 namespace mpp {
+
+// Returns whether `deadline` has passed, or a short job that waits for a thread preempts the job of
+// the calling thread.
+bool has_time_slice_ended(TaskClock::time_point deadline);
 
 // The executor threads of a data node. They run jobs in time slices, in the order of a JobQueue. At
 // most `thread_count` threads run jobs at a time. A thread that is suspended inside a job (see
@@ -42,6 +47,7 @@ class ExecutorPool {
   friend class BlockingScope;
   friend size_t get_pool_thread_count();
   friend size_t count_available_threads(size_t task_count);
+  friend bool has_time_slice_ended(TaskClock::time_point deadline);
   friend void yield_time_slice();
 
   struct Worker {
@@ -64,6 +70,7 @@ class ExecutorPool {
   void suspend_worker(Worker& worker) MPP_REQUIRES(mutex_);
   void wait_for_turn(Worker& worker, Lock& lock) MPP_REQUIRES(mutex_);
   void update_work_times(TaskClock::time_point now) MPP_REQUIRES(mutex_);
+  void update_time_slice() MPP_REQUIRES(mutex_);
 
   // Set while the thread runs a job.
   static constinit thread_local Worker* current_worker_;
@@ -72,6 +79,8 @@ class ExecutorPool {
   std::condition_variable queue_changed_;
   JobQueue queue_ ABSL_GUARDED_BY(mutex_);
   SendDelay send_delay_;
+  // Applies to the time slices that have begun, too. Written under `mutex_`.
+  std::atomic<TaskClock::duration> time_slice_ = JobQueue::kMaxTimeSlice;
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   const size_t thread_count_;
   size_t busy_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -11,11 +11,13 @@ using enum BlockingScope::Accounting;
 
 struct FunctionJob final : ExecutorPool::Job {
   explicit FunctionJob(std::function<void()> body) : function(std::move(body)) {}
-  bool run(TaskClock::time_point /*deadline*/) override {
+  bool run(TaskClock::time_point deadline) override {
+    current_deadline = deadline;
     if (!is_started.exchange(true)) function();
     return false;
   }
 
+  static inline thread_local TaskClock::time_point current_deadline;
   std::function<void()> function;
   std::atomic<bool> is_started = false;
 };
@@ -33,6 +35,22 @@ TEST(ExecutorPool, YieldingJobLetsAnotherRunOnTheOnlyThread) {
                 false);
   finished.wait();
   EXPECT_TRUE(has_other_run);
+}
+
+TEST(ExecutorPool, OnlyAWaitingShortJobEndsATimeSliceEarly) {
+  std::latch finished(1);
+  ExecutorPool pool(1);
+  pool.schedule(std::make_shared<FunctionJob>([&] {
+                  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+                  const bool has_ended = has_time_slice_ended(TaskClock::time_point::max());
+                  // On an overloaded machine, the whole slice may have passed.
+                  EXPECT_TRUE(!has_ended || TaskClock::now() >= FunctionJob::current_deadline);
+                  pool.schedule(std::make_shared<FunctionJob>([] {}), false);
+                  EXPECT_TRUE(has_time_slice_ended(TaskClock::time_point::max()));
+                  finished.count_down();
+                }),
+                false);
+  finished.wait();
 }
 
 TEST(ExecutorPool, JobGetsTheThreadsThatOthersDoNotUse) {

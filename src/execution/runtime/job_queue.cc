@@ -5,24 +5,41 @@
 namespace mpp {
 namespace {
 
-enum JobLength : size_t { kShort, kMedium, kLong, kLengthCount };
+using std::chrono::milliseconds;
 
-constexpr TaskClock::duration kMaxShortTime = std::chrono::milliseconds(12);
-constexpr TaskClock::duration kMaxMediumTime = std::chrono::milliseconds(500);
+// The exclusive upper bounds of the run time per thread in the short and medium levels.
+constexpr std::array<TaskClock::duration, 4> kMaxRunTimes = {milliseconds(1), milliseconds(4),
+                                                             milliseconds(12), milliseconds(500)};
+constexpr size_t kMedium = 3;
+constexpr size_t kLong = 4;
 // Beyond this run time, a medium job counts as younger by kSeniorityLossFactor times the excess.
-constexpr TaskClock::duration kMaxSeniorTime = std::chrono::milliseconds(200);
+constexpr TaskClock::duration kMaxSeniorTime = milliseconds(200);
 constexpr int kSeniorityLossFactor = 8;
-// By JobLength.
-constexpr std::array kWeights = {8, 8, 1};
+// From the shortest level to the long one.
+constexpr std::array kWeights = {32, 32, 8, 8, 1};
 // A job that cannot yield, or whose evaluator is paused, delays its level by at most this time.
-constexpr TaskClock::duration kMaxLevelCharge = std::chrono::milliseconds(100);
+constexpr TaskClock::duration kMaxLevelCharge = milliseconds(100);
 
 }  // namespace
 
-size_t JobQueue::get_level_index(const Job& job) {
-  JobLength length = job.used_time_ < kMaxMediumTime ? kMedium : kLong;
-  if (job.used_time_ < kMaxShortTime) length = kShort;
-  return (kMaxPriority - job.priority_) * kLengthCount + length;
+size_t JobQueue::get_level_index(const Job& job) const {
+  const auto find_length = [](TaskClock::duration run_time) -> size_t {
+    return std::ranges::upper_bound(kMaxRunTimes, run_time) - kMaxRunTimes.begin();
+  };
+  // A wrong expectation must not confine a job to the small share of the long level.
+  const size_t expected_length =
+      std::min(find_length(job.expected_time_ / static_cast<int64_t>(thread_count_)), kMedium);
+  return (kMaxPriority - job.priority_) * kLevelsPerPriority +
+         std::max(expected_length, find_length(job.used_time_));
+}
+
+TaskClock::duration JobQueue::get_time_slice() const {
+  for (size_t length = 0; job_count_ > 0 && length + 1 < kMedium; ++length) {
+    for (size_t index = length; index < levels_.size(); index += kLevelsPerPriority) {
+      if (!levels_[index].jobs.empty()) return kMaxRunTimes[length];
+    }
+  }
+  return kMaxTimeSlice;
 }
 
 bool JobQueue::push_job(std::shared_ptr<Job> job, bool is_urgent, TaskClock::time_point now) {
@@ -34,13 +51,14 @@ bool JobQueue::push_job(std::shared_ptr<Job> job, bool is_urgent, TaskClock::tim
   const size_t level_index = is_urgent ? 0 : get_level_index(*job);
   const TaskClock::duration excess_time =
       std::max(job->used_time_, kMaxSeniorTime) - kMaxSeniorTime;
-  const std::array keys = {is_urgent ? TaskClock::time_point() : now + job->used_time_,
-                           job->start_time_ + kSeniorityLossFactor * excess_time, now};
+  TaskClock::time_point key = job->start_time_ + kSeniorityLossFactor * excess_time;
+  if (level_index % kLevelsPerPriority == kLong) key = now;
+  if (is_urgent) key = {};
   Level& level = levels_[level_index];
   // A level's virtual time does not lag while it has no job. Otherwise its next job would run ahead
   // of all other levels until it had caught up.
   level.virtual_time = std::max(level.virtual_time, virtual_time_);
-  position = {level_index, level.jobs.emplace(keys[level_index % kLengthCount], std::move(job))};
+  position = {level_index, level.jobs.emplace(key, std::move(job))};
   return !was_queued;
 }
 
@@ -57,7 +75,7 @@ std::shared_ptr<JobQueue::Job> JobQueue::pop_job() {
 
 void JobQueue::add_run_time(Job& job, TaskClock::duration run_time) {
   const size_t level_index = get_level_index(job);
-  const int weight = kWeights[level_index % kLengthCount] << (kMaxPriority + job.priority_);
+  const int weight = kWeights[level_index % kLevelsPerPriority] << (kMaxPriority + job.priority_);
   levels_[level_index].virtual_time += std::min(run_time, kMaxLevelCharge) / weight;
   job.used_time_ += run_time / static_cast<int64_t>(thread_count_);
 }

@@ -22,6 +22,12 @@ class JobQueueTest : public testing::Test {
     return job;
   }
 
+  std::shared_ptr<CountingJob> add_new_job(TaskClock::duration expected_time) {
+    auto job = std::make_shared<CountingJob>(0, expected_time);
+    queue_.push_job(job, false, now_);
+    return job;
+  }
+
   void run_jobs(int count, milliseconds time_slice) {
     for (int index = 0; index < count; ++index) {
       std::shared_ptr<JobQueue::Job> job = queue_.pop_job();
@@ -77,6 +83,41 @@ TEST_F(JobQueueTest, NewJobRunsNextAfterAnyIdleTime) {
   const auto job = add_job(milliseconds(0));
   run_jobs(1, milliseconds(4));
   EXPECT_EQ(job->run_count, 1);
+}
+
+TEST_F(JobQueueTest, ShortJobDoesNotQueueBehindOlderJobsThatAreExpectedToBeLonger) {
+  for (const int expected_milliseconds : {3, 8, 100, 10'000}) {
+    for (int index = 0; index < 100; ++index) add_new_job(milliseconds(expected_milliseconds));
+  }
+  const auto job = add_new_job(std::chrono::microseconds(500));
+  EXPECT_EQ(queue_.pop_job(), job);
+}
+
+TEST_F(JobQueueTest, JobThatExceedsItsExpectedTimeIsDemoted) {
+  const auto underestimated = add_new_job({});
+  run_jobs(1, milliseconds(20));
+  const auto newer = add_new_job({});
+  queue_.add_run_time(*underestimated, milliseconds(20));
+  EXPECT_EQ(queue_.pop_job(), newer);
+}
+
+TEST_F(JobQueueTest, OverestimatedJobDoesNotStartInTheLongLevel) {
+  const auto long_job = add_job(milliseconds(600));
+  const auto job = add_new_job(std::chrono::hours(1));
+  run_jobs(180, milliseconds(1));
+  EXPECT_GE(job->run_count, 160);
+}
+
+TEST_F(JobQueueTest, TimeSliceFollowsTheShortestQueuedJob) {
+  add_new_job(milliseconds(100));
+  EXPECT_EQ(queue_.get_time_slice(), JobQueue::kMaxTimeSlice);
+  add_new_job(milliseconds(2));
+  EXPECT_EQ(queue_.get_time_slice(), milliseconds(4));
+  add_new_job({});
+  EXPECT_EQ(queue_.get_time_slice(), milliseconds(1));
+  queue_.pop_job();
+  queue_.pop_job();
+  EXPECT_EQ(queue_.get_time_slice(), JobQueue::kMaxTimeSlice);
 }
 
 TEST_F(JobQueueTest, UrgentJobIsMovedAndNotDuplicated) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "execution/long_computation.h"
+#include "execution/runtime/executor_pool.h"
 
 namespace mpp {
 namespace {
@@ -75,7 +76,7 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
       reader_.reset();
     }
   } while (!slice_.query.evaluation.is_cancelled.load(std::memory_order_relaxed) &&
-           TaskClock::now() < deadline);
+           !has_time_slice_ended(deadline));
   return TaskResult::kYielded;
 }
 

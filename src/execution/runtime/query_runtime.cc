@@ -9,6 +9,7 @@
 #include "execution/exchange/remote_filter.h"
 #include "execution/exchange/summary_exchange.h"
 #include "execution/operators/shared_rows.h"
+#include "execution/runtime/executor_pool.h"
 #include "execution/time_slice.h"
 
 namespace mpp {
@@ -263,7 +264,7 @@ bool QueryRuntime::run_tasks(TaskClock::time_point deadline) {
     } else {
       finish_item(item, result, wake_count);
     }
-    if (TaskClock::now() >= deadline) break;
+    if (has_time_slice_ended(deadline)) break;
   }
   if (!error_ && unfinished_slice_count_ > 0) return !ready_items_.empty();
   if (is_finished_ || running_item_count_ > 0) return false;
@@ -307,7 +308,7 @@ TaskResult QueryRuntime::run_task(Slice& slice, PipelineTask& task,
     } else {
       slice.can_grow = false;
     }
-    if (result != TaskResult::kYielded || end_time >= deadline) return result;
+    if (result != TaskResult::kYielded || has_time_slice_ended(deadline)) return result;
   }
   return task.run(deadline);
 }

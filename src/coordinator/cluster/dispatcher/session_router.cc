@@ -3,6 +3,7 @@
 #include <asio/as_tuple.hpp>
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
+#include <asio/post.hpp>
 #include <asio/use_awaitable.hpp>
 
 #include <filesystem>
@@ -24,16 +25,19 @@ using asio::local::stream_protocol;
 // that wait here instead of running on the nodes.
 constexpr size_t kRunningQueriesPerDelayedMessage = 8;
 constexpr std::chrono::milliseconds kMaxMessageDelay{60};
+// The sessions' sockets are read again after this many messages of low priority, each of which may
+// be copied and encrypted for every node. That bounds the wait of a commit's message.
+constexpr size_t kMaxMessagesPerBatch = 16;
 
 void wake_session(Connection& connection) { connection.send({.kind = FrameKind::kHeartbeat}, {}); }
 
 }  // namespace
 
-bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message) {
+bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message, SendPriority priority) {
   // The generation changes before the next connection is installed.
-  return mesh.send_if(std::move(message), [&] {
-    return get_node_status(route.node_index).is_reachable(route.generation);
-  });
+  return mesh.send_if(
+      std::move(message),
+      [&] { return get_node_status(route.node_index).is_reachable(route.generation); }, priority);
 }
 
 void send_queued_outcomes_to_node(TcpMesh& mesh, NodeIndex node_index) {
@@ -111,57 +115,95 @@ void SessionRouter::handle_frame(Session& session, const FrameHeader& header, st
     ByteReader(payload).read_into(session.routes);
     return;
   }
-  if (header.kind == FrameKind::kDelayableControl)
-    return delay_message({&session, session.routes, std::move(payload)});
-  send_earlier_messages(session);
-  forward_to_nodes(session, session.routes, get_channel(header.kind), std::move(payload));
+  send_earlier_message(session);
+  if (header.kind == FrameKind::kDelayableControl || header.kind == FrameKind::kLowPriorityControl)
+    return queue_message(session, std::move(payload), header.kind == FrameKind::kDelayableControl);
+  forward_to_nodes(session, session.routes, get_channel(header.kind), std::move(payload),
+                   SendPriority::kNormal);
 }
 
-void SessionRouter::delay_message(DelayedMessage message) {
-  delayed_messages_.push_back(std::move(message));
+void SessionRouter::queue_message(Session& session, std::string payload, bool is_delayable) {
+  (is_delayable ? delayed_messages_ : ready_messages_)
+      .push_back({&session, session.routes, std::move(payload)});
+  session.has_queued_message = true;
+  if (!is_delayable) return schedule_ready_messages();
   if (delayed_messages_.size() * kRunningQueriesPerDelayedMessage >=
       estimate_running_query_count()) {
-    return send_delayed_messages();
+    return release_delayed_messages();
   }
   if (delayed_messages_.size() > 1) return;
   delay_timer_.expires_after(kMaxMessageDelay);
   delay_timer_.async_wait([this](const asio::error_code& error) {
-    if (!error) send_delayed_messages();
+    if (!error) release_delayed_messages();
   });
 }
 
-void SessionRouter::send_delayed_messages() {
+void SessionRouter::release_delayed_messages() {
+  std::ranges::move(delayed_messages_, std::back_inserter(ready_messages_));
+  delayed_messages_.clear();
+  schedule_ready_messages();
+}
+
+// The posted handler runs after the reads that are ready now.
+void SessionRouter::schedule_ready_messages() {
+  if (ready_messages_.empty() || std::exchange(is_sending_scheduled_, true)) return;
+  asio::post(io_context_, [this] { send_ready_messages(); });
+}
+
+void SessionRouter::send_ready_messages() {
+  is_sending_scheduled_ = false;
   const SendBatch batch;
-  for (auto& [session, routes, payload] : std::exchange(delayed_messages_, {})) {
-    forward_to_nodes(*session, routes, Channel::kControl, std::move(payload));
+  for (size_t count = 0; count < kMaxMessagesPerBatch && !ready_messages_.empty(); ++count) {
+    QueuedMessage message = std::move(ready_messages_.front());
+    ready_messages_.pop_front();
+    Connection& connection = *message.session->connection;
+    try {
+      send_queued_message(std::move(message));
+    } catch (...) {
+      connection.close(describe_current_exception().message);
+    }
+  }
+  schedule_ready_messages();
+}
+
+void SessionRouter::send_queued_message(QueuedMessage message) {
+  message.session->has_queued_message = false;
+  forward_to_nodes(*message.session, message.routes, Channel::kControl, std::move(message.payload),
+                   SendPriority::kLow);
+}
+
+void SessionRouter::send_earlier_message(const Session& session) {
+  if (!session.has_queued_message) return;
+  for (std::deque<QueuedMessage>* messages : {&ready_messages_, &delayed_messages_}) {
+    const auto message = std::ranges::find(*messages, &session, &QueuedMessage::session);
+    if (message == messages->end()) continue;
+    QueuedMessage earlier_message = std::move(*message);
+    messages->erase(message);
+    return send_queued_message(std::move(earlier_message));
   }
 }
 
-void SessionRouter::send_earlier_messages(const Session& session) {
-  if (std::ranges::count(delayed_messages_, &session, &DelayedMessage::session) > 0)
-    send_delayed_messages();
-}
-
 void SessionRouter::forward_to_nodes(Session& session, std::span<const NodeRoute> routes,
-                                     Channel channel, std::string payload) {
+                                     Channel channel, std::string payload, SendPriority priority) {
   bool is_message_dropped = false;
   for (const NodeRoute& route : routes) {
     // This flag is set before the message is sent. If the node is lost meanwhile, either the send
     // fails or the session is notified.
     session.has_used_node.at(route.node_index) = true;
     send_queued_outcomes_to_node(mesh_, route.node_index);
-    is_message_dropped |= !send_on_route(
-        mesh_, route,
-        {.source = {kCoordinatorIndex, session.id},
-         .destination = {route.node_index},
-         .channel = channel,
-         .payload = &route == &routes.back() ? std::exchange(payload, {}) : payload});
+    is_message_dropped |=
+        !send_on_route(mesh_, route,
+                       {.source = {kCoordinatorIndex, session.id},
+                        .destination = {route.node_index},
+                        .channel = channel,
+                        .payload = &route == &routes.back() ? std::exchange(payload, {}) : payload},
+                       priority);
   }
   if (is_message_dropped) wake_session(*session.connection);
 }
 
 void SessionRouter::remove_session(std::list<Session>::iterator session) {
-  send_earlier_messages(*session);
+  send_earlier_message(*session);
   for (NodeIndex index = 0; index < node_count_; ++index) {
     if (!session->has_used_node[index]) continue;
     Message message = encode_control_message({index}, {.body = CancelQuery{{session->id, 0}}});

@@ -4,6 +4,7 @@
 #include <asio/local/stream_protocol.hpp>
 #include <asio/steady_timer.hpp>
 
+#include <deque>
 #include <list>
 #include <memory>
 #include <span>
@@ -18,7 +19,8 @@ namespace mpp {
 
 // Sends the message, unless the node is not up or its connection has another generation. So nothing
 // reaches a node whose disk was not checked on that connection. Thread-safe.
-bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message);
+bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message,
+                   SendPriority priority = SendPriority::kNormal);
 // See outcome_queue.h. Thread-safe.
 void send_queued_outcomes_to_node(TcpMesh& mesh, NodeIndex node_index);
 
@@ -48,9 +50,12 @@ class SessionRouter {
     std::vector<NodeRoute> routes;
     // By node: whether a message was forwarded on its current connection.
     std::vector<std::atomic<bool>> has_used_node;
+    // Whether a QueuedMessage refers to the session. There is at most one.
+    bool has_queued_message = false;
   };
 
-  struct DelayedMessage {
+  // A message of low priority, which starts a read-only query.
+  struct QueuedMessage {
     Session* session = nullptr;
     std::vector<NodeRoute> routes;
     std::string payload;
@@ -60,11 +65,14 @@ class SessionRouter {
   void add_session(asio::local::stream_protocol::socket socket);
   void handle_frame(Session& session, const FrameHeader& header, std::string payload);
   void forward_to_nodes(Session& session, std::span<const NodeRoute> routes, Channel channel,
-                        std::string payload);
-  void delay_message(DelayedMessage message);
-  void send_delayed_messages();
+                        std::string payload, SendPriority priority);
+  void queue_message(Session& session, std::string payload, bool is_delayable);
+  void release_delayed_messages();
+  void schedule_ready_messages();
+  void send_ready_messages();
+  void send_queued_message(QueuedMessage message);
   // Keeps the messages of one session in order.
-  void send_earlier_messages(const Session& session);
+  void send_earlier_message(const Session& session);
   void remove_session(std::list<Session>::iterator session);
 
   TcpMesh& mesh_;
@@ -72,7 +80,9 @@ class SessionRouter {
   const size_t max_session_count_;
   asio::io_context io_context_{1};
   asio::local::stream_protocol::acceptor acceptor_;
-  std::vector<DelayedMessage> delayed_messages_;
+  std::deque<QueuedMessage> delayed_messages_;
+  std::deque<QueuedMessage> ready_messages_;
+  bool is_sending_scheduled_ = false;
   asio::steady_timer delay_timer_{io_context_};
   // Only the router's thread changes the two containers, with this mutex.
   Mutex mutex_;

@@ -4,11 +4,13 @@
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
+#include <array>
 
 #include "coordinator/cluster/session/dispatcher_link.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/node_use.h"
+#include "coordinator/cluster/shared/query_costs.h"
 #include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "postgres/error_boundary.h"
@@ -108,9 +110,10 @@ class Session : public Transport {
 
   void queue_notification(std::span<const NodeRoute> routes, ControlBody notification,
                           Urgency urgency) {
-    link.queue_message(
-        routes, urgency == Urgency::kDelayable ? FrameKind::kDelayableControl : FrameKind::kControl,
-        encode_control_message({}, {.body = std::move(notification)}).payload);
+    constexpr std::array kKindsByUrgency = {FrameKind::kControl, FrameKind::kLowPriorityControl,
+                                            FrameKind::kDelayableControl};
+    link.queue_message(routes, kKindsByUrgency[static_cast<size_t>(urgency)],
+                       encode_control_message({}, {.body = std::move(notification)}).payload);
   }
 
   void count_written_bytes(size_t byte_count) {
@@ -176,7 +179,10 @@ class Session : public Transport {
   }
 
   void handle_query_finished(NodeIndex node_index, QueryFinished finished) {
-    if (finished.usage) record_query_usage(finished.query_id, *finished.usage);
+    if (finished.usage) {
+      record_query_usage(finished.query_id, *finished.usage);
+      add_measured_usage(finished.query_id, *finished.usage);
+    }
     const auto entry = queries.find(finished.query_id.sequence);
     if (entry == queries.end()) return;
     Query& query = entry->second;

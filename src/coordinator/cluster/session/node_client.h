@@ -48,9 +48,9 @@ void count_written_bytes(size_t byte_count);
 // next waits for a message, so that they share one system call.
 void send_queued_requests();
 
-// A delayable message may wait some tens of milliseconds to share packets with those of other
-// sessions.
-enum class Urgency : uint8_t { kImmediate, kDelayable };
+// The messages of other sessions, such as those of a commit, overtake a message that is not
+// immediate. A delayable one may also wait some tens of milliseconds to share packets with others.
+enum class Urgency : uint8_t { kImmediate, kLowPriority, kDelayable };
 
 // Sends one notification to each of the nodes. Throws if one of them is down.
 void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification,

@@ -36,6 +36,16 @@ constexpr int64_t kSecond = 1000 * kMillisecond;
 // time than it would spend in the queue.
 constexpr double kTrivialRowCount = 20'000;
 constexpr size_t kTrivialMemoryBytes = size_t{1} << 20;
+// Converts between estimated rows and measured processor time.
+constexpr std::chrono::nanoseconds kTimePerRow{2};
+// A query cannot fill memory faster than this.
+constexpr size_t kMaxBytesPerNanosecond = 4;
+// The bounds of a small and of a tiny query's measured time, divided among all executor threads.
+constexpr std::chrono::milliseconds kMaxSmallTime{4};
+constexpr std::chrono::milliseconds kMaxTinyTime{1};
+// Row estimates can be far too high, as below a LIMIT. A query without a measurement is therefore
+// expected to need at most this time per thread, so it starts in a short level of the JobQueue.
+constexpr std::chrono::milliseconds kMaxUnmeasuredTime{8};
 // The queue is ordered by deadline: the arrival, plus a delay that grows with the cost. A query is
 // therefore overtaken only by those that arrive within kMaxDelay after it.
 constexpr double kDelayPerRow = 0.05;
@@ -73,7 +83,11 @@ enum class GrantState : uint8_t {
   // The query was admitted ahead of its turn, because it is much cheaper than a running query or
   // has a higher priority.
   kGrantedToOvertake,
+  // The holders of this and the following kinds do not count as short ones.
   kGrantedAsLoad,
+  // For queries whose measured time is under kMaxTinyTime and kMaxSmallTime.
+  kGrantedAsTiny,
+  kGrantedAsSmall,
 };
 
 // One session's request. Only the atomic fields are accessed without Queue::lock.
@@ -82,6 +96,10 @@ struct Slot {
   std::atomic<bool> is_waiting_for_nodes;
   std::atomic<TimestampTz> last_activity_time;
   AdmissionRequest request;
+  // The estimates of `request` after the correction by its measured time. No view shows them, since
+  // that time may depend on rows that the user cannot read.
+  double cost;
+  size_t memory_bytes;
   TimestampTz queued_at;
   TimestampTz admitted_at;
   TimestampTz deadline;
@@ -131,6 +149,12 @@ size_t get_max_running_query_count() {
   return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
 }
 
+bool is_measured_below(const AdmissionRequest& request, std::chrono::nanoseconds time_per_thread) {
+  const auto thread_count =
+      static_cast<int64_t>(get_node_count() * get_read_routing().node_thread_count);
+  return request.measured_time && *request.measured_time < time_per_thread * thread_count;
+}
+
 // Returns whether a holder is using the nodes. A holder that waits for a lock must not count
 // against the limits, because the lock's owner may be queued, and PostgreSQL's deadlock detector
 // cannot see a wait for a grant. Neither may one that waits for its client, which can stall
@@ -151,12 +175,12 @@ struct Usage {
 
   void add_query(const Slot& slot) {
     ++query_count;
-    memory_bytes += slot.request.memory_bytes;
+    memory_bytes += slot.memory_bytes;
   }
   // One query always fits, whatever its memory.
   [[nodiscard]] bool has_room(const Slot& candidate, size_t max_count, size_t max_bytes) const {
     return query_count == 0 ||
-           (query_count < max_count && memory_bytes + candidate.request.memory_bytes <= max_bytes);
+           (query_count < max_count && memory_bytes + candidate.memory_bytes <= max_bytes);
   }
 };
 
@@ -168,13 +192,12 @@ class GrantChooser {
   void add_holder(const Slot& holder) {
     usage_by_role_[holder.role_id].add_query(holder);
     usage_by_state_[holder.state].add_query(holder);
-    if (holder.used_time <= kMaxShortUsedTime && holder.state != GrantState::kGrantedAsLoad) {
+    if (holder.used_time <= kMaxShortUsedTime && holder.state < GrantState::kGrantedAsLoad) {
       ++short_holder_count_;
-      if (holder.state == GrantState::kGrantedAsShort)
-        short_grant_bytes_ += holder.request.memory_bytes;
+      if (holder.state == GrantState::kGrantedAsShort) short_grant_bytes_ += holder.memory_bytes;
     }
     if (now_ - holder.admitted_at > kOvertakingDelay) {
-      max_overtaken_cost_ = std::max(max_overtaken_cost_, holder.request.cost);
+      max_overtaken_cost_ = std::max(max_overtaken_cost_, holder.cost);
       min_overtaken_priority_ = std::min(min_overtaken_priority_, holder.priority);
     }
   }
@@ -185,13 +208,18 @@ class GrantChooser {
     if (!fits_role_limits(candidate)) return kQueued;
     if (candidate.request.is_load && has_reserved_room(kGrantedAsLoad, candidate))
       return kGrantedAsLoad;
+    if (is_measured_below(candidate.request, kMaxTinyTime) &&
+        has_small_room(kGrantedAsTiny, candidate))
+      return kGrantedAsTiny;
+    if (candidate.request.is_small() && has_small_room(kGrantedAsSmall, candidate))
+      return kGrantedAsSmall;
     // Once a query does not fit, no later one may take the capacity that it waits for.
     is_full_ = is_full_ ||
                !usage_by_state_[kGranted].has_room(candidate, max_count_, overcommitted_bytes_);
     if (!is_full_) return kGranted;
     if (may_run_as_short(candidate)) return kGrantedAsShort;
     const bool may_overtake = candidate.priority > min_overtaken_priority_ ||
-                              kOvertakingCostRatio * candidate.request.cost < max_overtaken_cost_;
+                              kOvertakingCostRatio * candidate.cost < max_overtaken_cost_;
     return may_overtake && has_reserved_room(kGrantedToOvertake, candidate) ? kGrantedToOvertake
                                                                             : kQueued;
   }
@@ -208,10 +236,14 @@ class GrantChooser {
     return usage_by_state_[state].has_room(candidate, (max_count_ + 1) / 2, max_bytes_ / 4);
   }
 
+  bool has_small_room(GrantState state, const Slot& candidate) {
+    return usage_by_state_[state].has_room(candidate, max_count_, max_bytes_ / 8);
+  }
+
   bool may_run_as_short(const Slot& candidate) {
     return short_holder_count_ < max_count_ && !candidate.request.is_load &&
-           !candidate.request.follows_bulk_change && candidate.request.cost <= max_short_cost_ &&
-           short_grant_bytes_ + candidate.request.memory_bytes <= max_bytes_ / 4 &&
+           !candidate.request.follows_bulk_change && candidate.cost <= max_short_cost_ &&
+           short_grant_bytes_ + candidate.memory_bytes <= max_bytes_ / 4 &&
            usage_by_state_[GrantState::kGrantedAsShort].has_room(
                candidate, kShortGrantFactor * max_count_, max_bytes_);
   }
@@ -300,13 +332,22 @@ void leave_queue() noexcept {
 
 void enter_queue(AdmissionRequest request) {
   Slot& slot = slots[MyProcNumber];
-  const double row_count = request.cost / get_node_count();
+  const double cost = request.measured_time
+                          ? static_cast<double>(*request.measured_time / kTimePerRow)
+                          : request.cost;
+  const double row_count = cost / get_node_count();
   const TimestampTz now = GetCurrentTimestamp();
   bool is_first_queued = false;
   change_queue([&] {
     // Operators spill, so a large estimate need not keep all other queries waiting.
     request.memory_bytes = std::min(request.memory_bytes, get_read_routing().node_memory_bytes / 2);
     slot.request = request;
+    slot.cost = cost;
+    slot.memory_bytes = request.memory_bytes;
+    if (request.measured_time) {
+      const size_t nanoseconds = request.estimate_node_time(get_node_count()).count();
+      slot.memory_bytes = std::min(slot.memory_bytes, nanoseconds * kMaxBytesPerNanosecond);
+    }
     slot.queued_at = now;
     slot.admitted_at = slot.used_time = 0;
     slot.deadline = now +
@@ -348,6 +389,16 @@ void wait_for_grant() {
 }
 
 }  // namespace
+
+bool AdmissionRequest::is_small() const { return is_measured_below(*this, kMaxSmallTime); }
+
+std::chrono::nanoseconds AdmissionRequest::estimate_node_time(size_t node_count) const {
+  using Duration = std::chrono::duration<double, std::nano>;
+  if (measured_time) return *measured_time / static_cast<int64_t>(node_count);
+  return std::chrono::duration_cast<std::chrono::nanoseconds>(
+      std::min<Duration>(kMaxUnmeasuredTime * get_read_routing().node_thread_count.load(),
+                         kTimePerRow * cost / static_cast<double>(node_count)));
+}
 
 AdmissionGrant::AdmissionGrant(AdmissionRequest request)
     : node_priority_(query_priority + (request.is_load ? kLoadPriorityIncrease : 0)) {

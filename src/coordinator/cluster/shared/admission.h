@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace mpp {
@@ -15,6 +17,14 @@ struct AdmissionRequest {
   bool is_load = false;
   // Whether `cost` is that of the session's previous bulk change; see await_bulk_change_turn().
   bool follows_bulk_change = false;
+  // The processor time that earlier queries of the same shape have used on all data nodes. It
+  // corrects `cost` and `memory_bytes`.
+  std::optional<std::chrono::nanoseconds> measured_time;
+
+  // Returns whether `measured_time` is so short that the query should wait for no longer one.
+  [[nodiscard]] bool is_small() const;
+  // Returns the processor time to expect on each of `node_count` data nodes.
+  [[nodiscard]] std::chrono::nanoseconds estimate_node_time(size_t node_count) const;
 };
 
 // The right to run a query. The constructor waits, interruptibly, unless the statement already

@@ -5,6 +5,7 @@
 #include "common/interrupts.h"
 #include "coordinator/analysis/random_seed.h"
 #include "coordinator/analysis/setting_changes.h"
+#include "coordinator/cluster/shared/query_costs.h"
 #include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/planning/detaching_partitions.h"
 #include "coordinator/query/planning/owner_planning.h"
@@ -145,6 +146,7 @@ void initialize_queries() {
   initialize_session_memory();
   initialize_broadcast_history();
   initialize_query_history();
+  initialize_query_costs();
   set_interrupt_handler(check_for_interrupts);
   set_interruptible_searcher(search_in_postgres);
   RegisterCustomScanMethods(&kQueryScanMethods);
