@@ -26,7 +26,7 @@ from bench.main_job.driver import run_main_job
 from bench.main_job.history import JobOptions
 from bench.modifications import ModificationOptions, compare_modifications
 from bench.subscription import SubscriptionOptions, measure_subscription
-from bench.workload import REPOSITORY_DIRECTORY, WORKLOADS, read_reports
+from bench.workload import REPORT_SETS, REPOSITORY_DIRECTORY, WORKLOADS, read_reports
 
 # Each entry has the flag, the field of the options class, the minimum and the description.
 NumberOption = tuple[str, str, float, str]
@@ -106,6 +106,8 @@ def add_command(
     field_names = {field.name for field in dataclasses.fields(options_class)}
     if "workload" in field_names:
         parser.add_argument("--workload", choices=WORKLOADS, default=WORKLOADS[0])
+    if "report_set" in field_names:
+        parser.add_argument("--report-set", choices=REPORT_SETS, default=REPORT_SETS[0])
     if "reference" in field_names:
         parser.add_argument("--reference", required=not hasattr(options_class, "reference"))
     if "excluded_reports" in field_names:

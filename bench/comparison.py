@@ -25,6 +25,7 @@ class ComparisonOptions:
     session_count: int = 300
     query_count: int = 1500
     workload: str = "jarrow"
+    report_set: str = "reports"
 
 
 def time_query(connection: Any, query: str) -> tuple[float, Rows]:
@@ -37,7 +38,7 @@ def compare_latency(options: ComparisonOptions) -> bool:
     """Runs each report alone, alternately on both targets. Returns whether all are right."""
     speedups, failure_count = [], 0
     with open_connection(options.target) as target, open_connection(options.reference) as reference:
-        for report in read_reports(options.excluded_reports, options.workload):
+        for report in read_reports(options.excluded_reports, options.workload, options.report_set):
             generator = random.Random(f"{options.seed} {report.name}")
             target_times, reference_times = [], []
             try:
@@ -85,7 +86,7 @@ def measure_throughput(
 
 def compare_throughput(options: ComparisonOptions) -> bool:
     """Runs one list of reports from many sessions on each target. Returns whether all are right."""
-    reports = read_reports(options.excluded_reports, options.workload)
+    reports = read_reports(options.excluded_reports, options.workload, options.report_set)
     generator = random.Random(options.seed)
     drawn_reports = [draw_report(reports, generator) for _ in range(options.query_count)]
     queries = [draw_query(report, generator, options.row_count) for report in drawn_reports]

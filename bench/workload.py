@@ -9,6 +9,7 @@ from pathlib import Path
 
 BENCH_DIRECTORY = Path(__file__).parent
 WORKLOADS = ["jarrow", "events", "billing"]
+REPORT_SETS = ["reports", "groupings"]
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
 BIN_DIRECTORY = Path(os.environ.get("MPP_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build" / "bin"))
 GENERATOR_PATH = BIN_DIRECTORY / "jarrow_generate"
@@ -26,8 +27,10 @@ class Report:
     template: str
 
 
-def read_reports(excluded_names: tuple[str, ...] = (), workload: str = "jarrow") -> list[Report]:
-    text = (BENCH_DIRECTORY / workload / "reports.sql").read_text()
+def read_reports(
+    excluded_names: tuple[str, ...] = (), workload: str = "jarrow", report_set: str = "reports"
+) -> list[Report]:
+    text = (BENCH_DIRECTORY / workload / f"{report_set}.sql").read_text()
     matches = re.findall(r"^-- report: (\w+) weight: (\d+)\n(.*?);", text, re.MULTILINE | re.DOTALL)
     return [
         Report(name, int(weight), template)
