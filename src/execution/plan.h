@@ -157,6 +157,28 @@ enum class AggregateFunction : uint8_t {
   // state. Not window functions.
   kDistinctSketch,
   kPercentileSketch,
+  // The value at the position that Aggregate::percentile selects. It is holistic: results cannot be
+  // combined, so the aggregation is never split. Only with keys, without a collation, and from
+  // kPercentileVersion on. Not a window function.
+  kPercentile,
+};
+
+inline constexpr uint32_t kPercentileVersion = 8;
+
+// The position of a fraction f among n values, from 0.
+enum class PercentileRounding : uint8_t {
+  kDiscrete,  // ceil(f * n) - 1, and at least 0.
+  kDown,      // floor(f * (n - 1)).
+  kUp,        // ceil(f * (n - 1)).
+};
+
+struct Percentile {
+  // From 0 to 1.
+  double fraction = 0;
+  PercentileRounding rounding = PercentileRounding::kDiscrete;
+  bool is_descending = false;
+
+  bool operator==(const Percentile&) const = default;
 };
 
 constexpr bool is_sketch(AggregateFunction function) {
@@ -164,8 +186,8 @@ constexpr bool is_sketch(AggregateFunction function) {
          function == AggregateFunction::kPercentileSketch;
 }
 
-// Every function can be combined across nodes by another of these functions. The binder expresses
-// avg, bool_and, variance and the like with them and a projection.
+// Every function but kPercentile can be combined across nodes by another of these functions. The
+// binder expresses avg, bool_and, variance and the like with them and a projection.
 struct Aggregate {
   ColumnId column_id = 0;
   AggregateFunction function = AggregateFunction::kCountRows;
@@ -178,7 +200,11 @@ struct Aggregate {
   std::vector<ColumnId> distinct_fields;
   // kMin and kMax: without one, strings compare by their bytes.
   std::optional<Collation> collation;
+  // These two are for kPercentile. The weight is the kInt64 number of values that a row stands for.
+  Percentile percentile;
+  std::optional<ColumnId> weight;
 
+  [[nodiscard]] bool is_holistic() const { return function == AggregateFunction::kPercentile; }
   bool operator==(const Aggregate&) const = default;
 };
 

@@ -1,5 +1,6 @@
 #include "planner/aggregate_lowering.h"
 
+#include "common/error.h"
 #include "planner/plan_tree.h"
 
 namespace mpp {
@@ -157,6 +158,8 @@ PlanNode lower_grouping_sets(QueryPlan& plan, AggregateOperator grouping, PlanNo
 }  // namespace
 
 Aggregate split_aggregate(QueryPlan& plan, Aggregate& aggregate) {
+  if (aggregate.is_holistic())
+    throw Error(sqlstate::kInternalError, "a percentile cannot be split");
   Aggregate partial = aggregate;
   partial.column_id = plan.add_column(plan.column_types[aggregate.column_id]);
   aggregate = {.column_id = aggregate.column_id,

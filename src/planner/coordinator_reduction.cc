@@ -66,7 +66,7 @@ void reduce_input(QueryPlan& plan, PlanNode& node, AggregateOperator& grouping) 
     return is_on_coordinator(aggregate) &&
            !contains(std::array{kMin, kMax, kAnyValue}, aggregate.function);
   };
-  if (operators.on_coordinator.empty() || operators.has_volatile_part ||
+  if (operators.on_coordinator.empty() || operators.has_volatile_part || is_holistic(grouping) ||
       std::ranges::any_of(grouping.aggregates, needs_every_row)) {
     return;
   }

@@ -95,7 +95,7 @@ class EagerAggregation {
   void rewrite_tree(PlanNode& node) {
     for (PlanNode& child : node.children) rewrite_tree(child);
     auto* grouping = get_operator<AggregateOperator>(node);
-    if (grouping == nullptr || grouping->keys.empty()) return;
+    if (grouping == nullptr || grouping->keys.empty() || is_holistic(*grouping)) return;
     JoinRegion region;
     collect_region(node.children[0], region);
     double fact_row_count = 0;

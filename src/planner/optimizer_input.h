@@ -106,6 +106,8 @@ struct OptimizerInput {
   uint64_t node_memory_bytes = UINT64_MAX;
   SelectivityEstimator* estimator = nullptr;
   GroupJoinOptions group_joins;
+  // See distinct_branches.h.
+  bool allows_distinct_branches = false;
 };
 
 }  // namespace mpp

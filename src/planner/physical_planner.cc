@@ -277,7 +277,10 @@ class PhysicalPlanner {
       return subplan;
     }
     ProjectOperator renames = remove_dependent_keys(grouping);
-    if (!subplan.distribution.is_grouped_by(grouping.keys)) {
+    if (is_holistic(grouping)) {
+      group_rows(subplan, grouping.keys, estimator_.estimate_row_bytes(subplan.node.output_columns),
+                 requirement.grouping_keys);
+    } else if (!subplan.distribution.is_grouped_by(grouping.keys)) {
       AggregateOperator partial{
           .keys = grouping.keys, .is_partial = true, .estimated_rows_per_node = rows_per_node};
       for (Aggregate& aggregate : grouping.aggregates) {

@@ -24,7 +24,7 @@ class ReferenceVisitor {
   void visit(NamedExpression& named) { visit(named.expression); }
   void visit(SortKey& key) { visit(key.column_id); }
   void visit(Aggregate& aggregate) {
-    visit_all(aggregate.argument, aggregate.filter, aggregate.distinct_fields);
+    visit_all(aggregate.argument, aggregate.filter, aggregate.distinct_fields, aggregate.weight);
   }
   void visit(WindowFunction& function) { visit_all(function.arguments, function.filter); }
   void visit(std::pair<ColumnId, ColumnId>& pair) { visit_all(pair.first, pair.second); }

@@ -55,6 +55,10 @@ ColumnId define_column(QueryPlan& plan, Expression expression,
 // Returns the column of `aggregate`, after adding it to `grouping` unless that has an equal one.
 ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
                               Type type);
+// Returns whether the aggregation cannot be split into a partial and a combining one.
+inline bool is_holistic(const AggregateOperator& grouping) {
+  return std::ranges::any_of(grouping.aggregates, &Aggregate::is_holistic);
+}
 Expression make_column(const QueryPlan& plan, ColumnId column_id);
 
 // Calls `visit` for `node` and its descendants, children first.

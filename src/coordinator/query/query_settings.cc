@@ -33,6 +33,7 @@ constexpr config_enum_entry kAutomaticSwitchValues[] = {
 
 bool enable_query_pushdown = true;
 bool enable_cached_broadcasts = true;
+bool enable_percentile_selection = true;
 bool enable_view_rewrite = true;
 bool force_view_rewrite = false;
 int order_sent_rows = kAuto;
@@ -63,6 +64,10 @@ void define_query_settings() {
       "Lets the data nodes keep copies of small partitioned tables.",
       "A join that recurs while its table is unchanged then needs no exchange.",
       &enable_cached_broadcasts, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("mpp.enable_percentile_selection",
+                           "Finds the exact percentiles of groups without sorting the rows.",
+                           nullptr, &enable_percentile_selection, true, PGC_USERSET, GUC_EXPLAIN,
+                           nullptr, nullptr, nullptr);
   DefineCustomBoolVariable(
       "mpp.enable_view_rewrite", "Lets queries read copies and incremental views of their tables.",
       nullptr, &enable_view_rewrite, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
@@ -106,6 +111,8 @@ std::string_view get_node_libraries() { return node_libraries; }
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 
 bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts && is_join_cache_enabled(); }
+
+bool is_percentile_selection_enabled() { return enable_percentile_selection; }
 
 bool is_view_rewrite_enabled() { return enable_view_rewrite; }
 

@@ -15,6 +15,9 @@ bool is_query_pushdown_enabled();
 // mpp.enable_cached_broadcasts and mpp.enable_join_cache: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 
+// mpp.enable_percentile_selection: whether plans may have AggregateFunction::kPercentile.
+bool is_percentile_selection_enabled();
+
 // mpp.enable_view_rewrite: whether queries may read copies and incremental views.
 bool is_view_rewrite_enabled();
 // mpp.force_view_rewrite: whether they do so regardless of the cost.

@@ -16,6 +16,8 @@ struct AggregateDefinition {
   std::optional<size_t> filter_index;
   const Collator* collator = nullptr;
   size_t max_value_bytes = SIZE_MAX;
+  Percentile percentile;
+  std::optional<size_t> weight_index;
 
   // Returns the rows whose argument is NULL or whose filter is not true, or null if there are none.
   [[nodiscard]] Mask get_skipped_rows(const Batch& batch) const;
@@ -36,7 +38,7 @@ class Accumulator {
   [[nodiscard]] virtual size_t get_byte_count() const = 0;
 };
 
-// `counters` outlives the accumulator.
+// `counters` outlives the accumulator. For kPercentile, see percentile_accumulator.h.
 std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
                                               CounterMatrix& counters);
 std::unique_ptr<Accumulator> make_exact_sum(const AggregateDefinition& call,

@@ -82,6 +82,12 @@ class AggregationFixture {
     plan_.root.output_columns.push_back(column_id);
   }
 
+  void add_percentile(ColumnId argument, Percentile percentile, std::optional<ColumnId> weight) {
+    add_aggregate(kPercentile, plan_.column_types[argument].id, argument);
+    operation_.aggregates.back().percentile = percentile;
+    operation_.aggregates.back().weight = weight;
+  }
+
   std::vector<Batch> run_blocking(std::span<const Batch> input, size_t thread_count) {
     const std::unique_ptr<BlockingOperator> aggregate = make_aggregate(get_context());
     std::vector<std::jthread> threads;
@@ -382,6 +388,85 @@ TEST(Aggregate, MergesItsPartitionedInputWhileRowsArrive) {
     }
   }
   EXPECT_EQ(group_count, kKeyCount);
+}
+
+// Each key has kRowsPerKey rows, either adjacent or far apart, and is a pair of an integer and a
+// dictionary of a wide type. The writers share the ids of its values, unless they spill.
+TEST(Aggregate, MergesTheLargeTablesOfSeveralWriters) {
+  constexpr size_t kRowsPerKey = 4;
+  constexpr size_t kEntryCount = 5000;
+  constexpr size_t kKeyCount = 100 * kBatchRowCount;
+  for (size_t variant = 0; variant < 8 && !HasFailure(); ++variant) {
+    SCOPED_TRACE(variant);
+    const TypeId type_id = variant % 2 == 0 ? TypeId::kText : TypeId::kUuid;
+    const bool is_clustered = variant / 2 % 2 == 0;
+    const auto make_entry = [=](size_t index) -> Value {
+      if (index == 0) return {};
+      if (type_id == TypeId::kUuid) return Int128{index} << 70;
+      return std::string(index % 30, 'x') + std::to_string(index);
+    };
+    const auto dictionary = std::make_shared<Vector>(generate_column(
+        type_id, kEntryCount, [&, index = size_t{0}]() mutable { return make_entry(index++); }));
+    std::vector<Batch> input;
+    for (size_t first_row = 0; first_row < kKeyCount * kRowsPerKey; first_row += kBatchRowCount) {
+      const Vector numbers =
+          generate_vector<int64_t>(TypeId::kInt64, kBatchRowCount, [=](size_t row) {
+            const size_t index = is_clustered ? (first_row + row) / kRowsPerKey : first_row + row;
+            return static_cast<int64_t>(hash_integer(index % kKeyCount) >> 8);
+          });
+      const auto codes = allocate_array<uint32_t>(kBatchRowCount);
+      for (uint32_t row = 0; row < kBatchRowCount; ++row)
+        codes[row] = numbers.get_values<int64_t>()[row] % kEntryCount;
+      input.push_back(
+          {{make_dictionary_vector(dictionary, codes, kBatchRowCount), numbers}, kBatchRowCount});
+    }
+    AggregationFixture fixture({type_id, TypeId::kInt64}, 2, variant < 4 ? kNoLimit : 9 << 20);
+    fixture.add_aggregate(kCountRows, TypeId::kInt64);
+    fixture.add_aggregate(kMin, TypeId::kInt64, 1);
+    const std::vector<Row> rows = get_rows(fixture.run_blocking(input, 3));
+    ASSERT_EQ(rows.size(), kKeyCount);
+    for (const Row& row : rows) {
+      const Row expected{make_entry(std::get<int64_t>(row[1]) % kEntryCount), row[1],
+                         int64_t{kRowsPerKey}, row[1]};
+      ASSERT_TRUE(row == expected);
+    }
+  }
+}
+
+// Group 0 has half of the rows, which exceed the small limit by themselves. The values of a group
+// are the multiples of its key plus 1, so the position determines each percentile.
+TEST(Aggregate, SelectsPercentilesBeyondTheMemoryLimit) {
+  constexpr size_t kRowCount = 128 * kBatchRowCount;
+  constexpr size_t kSmallGroupCount = 1024;
+  std::vector<Batch> input;
+  for (size_t first_row = 0; first_row < kRowCount; first_row += kBatchRowCount) {
+    const auto get_index = [=](size_t row) { return (first_row + row) * 7919 % kRowCount; };
+    const auto get_key = [=](size_t row) {
+      return get_index(row) % 2 * (get_index(row) / 2 % kSmallGroupCount + 1);
+    };
+    const auto get_value = [=](size_t row) {
+      return get_index(row) / 2 / (get_key(row) == 0 ? 1 : kSmallGroupCount) * (get_key(row) + 1);
+    };
+    input.push_back({{generate_vector<int64_t>(TypeId::kInt64, kBatchRowCount, get_key),
+                      generate_vector<int64_t>(TypeId::kInt64, kBatchRowCount, get_value),
+                      make_constant_vector(TypeId::kInt64, int64_t{3}, kBatchRowCount)},
+                     kBatchRowCount});
+  }
+  for (const size_t memory_limit : {kNoLimit, size_t{1} << 20}) {
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kInt64, TypeId::kInt64}, 1, memory_limit);
+    fixture.add_aggregate(kCountRows, TypeId::kInt64);
+    fixture.add_percentile(1, {0.5, PercentileRounding::kDown}, {});
+    fixture.add_percentile(1, {0.5, PercentileRounding::kUp}, {});
+    fixture.add_percentile(1, {0.25, PercentileRounding::kDiscrete, true}, 2);
+    const std::vector<Row> rows = get_rows(fixture.run_blocking(input, 2));
+    ASSERT_EQ(rows.size(), kSmallGroupCount + 1);
+    for (const Row& row : rows) {
+      const int64_t step = std::get<int64_t>(row[0]) + 1;
+      const int64_t count = kRowCount / 2 / (step == 1 ? 1 : kSmallGroupCount);
+      ASSERT_TRUE(row == Row({row[0], count, (count / 2 - 1) * step, count / 2 * step,
+                              count / 4 * 3 * step}));
+    }
+  }
 }
 
 // Sums by one integer key move to a DenseTable, and leave it when a batch no longer qualifies.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution/aggregate/percentile_accumulator.h"
 #include "execution/pipeline/columns.h"
 
 namespace mpp {
@@ -23,6 +24,8 @@ Aggregation::Aggregation(const OperatorContext& context, std::span<const ColumnI
     if (aggregate.argument)
       call.argument_index = find_column_index(input_columns, *aggregate.argument);
     if (aggregate.filter) call.filter_index = find_column_index(input_columns, *aggregate.filter);
+    if (aggregate.weight) call.weight_index = find_column_index(input_columns, *aggregate.weight);
+    call.percentile = aggregate.percentile;
     result_columns.push_back(aggregate.column_id);
   }
   output_indexes = find_column_indexes(result_columns, output_columns);
@@ -68,14 +71,15 @@ bool Aggregation::is_sum_by_integer() const {
 }
 
 AggregationTable::AggregationTable(const Aggregation& aggregation, bool reports_groups)
-    : aggregation_(aggregation) {
+    : aggregation_(aggregation), accumulators_(make_percentile_accumulators(aggregation.calls)) {
   size_t part_count = 0;
   for (const TypeId type_id : aggregation.key_types) {
     part_count += key_columns_.emplace_back(type_id, part_count).get_part_count();
   }
   index_.emplace(part_count, reports_groups || !aggregation.calls.empty());
-  for (const AggregateDefinition& call : aggregation.calls) {
-    accumulators_.push_back(make_accumulator(call, counters_));
+  for (size_t index = 0; index < accumulators_.size(); ++index) {
+    if (!accumulators_[index])
+      accumulators_[index] = make_accumulator(aggregation.calls[index], counters_);
   }
 }
 

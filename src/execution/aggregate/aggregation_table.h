@@ -49,15 +49,16 @@ class AggregationTable {
   // Lets a table without aggregates keep duplicate groups until remove_duplicates(), or until it is
   // read. See GroupIndex::allow_duplicates().
   void allow_duplicates();
+  // See GroupIndex::allow_repeated_groups().
+  void allow_repeated_groups(bool starts_with_cache) {
+    index_->allow_repeated_groups(starts_with_cache);
+  }
+  [[nodiscard]] bool is_caching() const { return index_->is_caching(); }
   void remove_duplicates() { index_->remove_duplicates(); }
   [[nodiscard]] bool is_appending() const { return index_->is_appending(); }
   GroupedRows add_batch(const Batch& batch);
   // Returns the most distinct values that an interned key has.
   [[nodiscard]] uint32_t get_max_interned_count() const;
-  // See KeyColumn::release_key_encoder(). No batch may be added afterwards.
-  std::unique_ptr<KeyEncoder> release_key_encoder(size_t key_index) {
-    return key_columns_[key_index].release_key_encoder();
-  }
 
   // Without keys there is always one group.
   [[nodiscard]] uint32_t get_group_count() const;

@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t kMinLargeDictionaryEntryCount = 4096;
 // Bounds the groups that are held before it is known whether entries of a dictionary are equal.
 constexpr uint64_t kMaxGroupCount = 1 << 18;
+constexpr uint64_t kMaxCachedGroupCount = 1 << 14;
 
 // Returns the dictionary of each key that a table would intern, and null for the others.
 std::vector<std::shared_ptr<const Vector>> list_dictionaries(const Aggregation& aggregation,
@@ -31,18 +32,6 @@ Vector widen_codes(const Vector& key) {
   return codes;
 }
 
-// `codes` is part of a result with `group_count` rows.
-Vector look_up_codes(const Vector& codes, const std::shared_ptr<const Vector>& dictionary,
-                     uint64_t group_count) {
-  const Vector flat = flatten_vector(codes);
-  const auto indexes = allocate_array<uint32_t>(flat.row_count);
-  std::copy_n(flat.get_values<int64_t>(), flat.row_count, indexes.get());
-  // A consumer gains from a dictionary only if its rows repeat.
-  return 2 * uint64_t{dictionary->row_count} <= group_count
-             ? make_dictionary_vector(dictionary, indexes, flat.row_count)
-             : select_rows(*dictionary, {indexes.get(), flat.row_count});
-}
-
 }  // namespace
 
 bool CodeAggregate::has_large_dictionary(const Aggregation& aggregation, const Batch& input) {
@@ -59,10 +48,10 @@ void CodeAggregate::start_table(Dictionaries dictionaries, size_t input_column_c
     code_aggregation_.key_indexes[index] = input_column_count++;
     code_aggregation_.key_types[index] = TypeId::kInt64;
   }
-  table_.emplace(code_aggregation_, budget_);
-  if (table_count_ > 0) {
-    table_->table.expect_input(input_row_count_ / table_count_, group_count_ / table_count_);
-  }
+  table_.emplace(code_aggregation_);
+  table_->allow_repeated_groups(was_caching_);
+  table_->expect_input(input_row_count_ / std::max<uint64_t>(table_count_, 1), 0);
+  table_row_count_ = 0;
 }
 
 TransformResult CodeAggregate::transform(Batch& input, Batch& output) {
@@ -75,34 +64,41 @@ TransformResult CodeAggregate::transform(Batch& input, Batch& output) {
     if (!dictionaries_[index]) continue;
     input.columns.push_back(widen_codes(input.columns[aggregation_.key_indexes[index]]));
   }
-  is_table_closed_ = !table_->add_batch(input) || table_->table.get_group_count() >= kMaxGroupCount;
+  table_->add_batch(input);
+  table_row_count_ += input.row_count;
+  was_caching_ = table_->is_caching();
+  is_table_closed_ =
+      !reservation_.resize(table_->get_byte_count()) ||
+      table_->get_group_count() >= (was_caching_ ? kMaxCachedGroupCount : kMaxGroupCount);
   return TransformResult::kNeedsInput;
 }
 
 bool CodeAggregate::flush(Batch& output) {
   if (!table_) return false;
   is_table_closed_ = true;
-  Batch results;
-  if (!table_->table.read_results(results)) {
-    input_row_count_ += table_->table.get_input_row_count();
-    group_count_ += std::exchange(table_group_count_, 0);
+  if (!table_->read_results(output)) {
+    input_row_count_ += table_row_count_;
+    group_count_ += table_->get_group_count();
     ++table_count_;
     table_.reset();
+    reservation_.resize(0);
     return false;
   }
-  table_group_count_ += results.row_count;
   for (size_t index = 0; index < dictionaries_.size(); ++index) {
-    if (!dictionaries_[index]) continue;
-    results.columns[index] = look_up_codes(results.columns[index], dictionaries_[index],
-                                           table_->table.get_group_count());
+    const std::shared_ptr<const Vector>& dictionary = dictionaries_[index];
+    if (!dictionary) continue;
+    // Later tables will repeat a string that is not the only key.
+    const bool repeats =
+        dictionaries_.size() > 1 && dictionary->physical_type == PhysicalType::kString;
+    output.columns[index] =
+        look_up_ids(output.columns[index], dictionary, repeats ? UINT64_MAX : 0);
   }
-  emitted_keys_.add_rows(std::span(results.columns).first(dictionaries_.size()));
-  output = aggregation_.select_output_columns(results);
   return true;
 }
 
 double CodeAggregate::get_removed_fraction() const {
-  return 1 - static_cast<double>(group_count_) / static_cast<double>(input_row_count_ + 1);
+  if (group_count_ < kMinGroupCount) return 1;
+  return 1 - static_cast<double>(group_count_) / static_cast<double>(input_row_count_);
 }
 
 }  // namespace mpp

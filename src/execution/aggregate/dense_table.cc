@@ -48,6 +48,13 @@ bool DenseFormat::try_add_batch(const Batch& results) {
   return true;
 }
 
+bool DenseFormat::try_add_format(const DenseFormat& other) {
+  const int64_t demand = INT64_MAX - other.headroom_;
+  if (columns_ != other.columns_ || demand > headroom_) return false;
+  headroom_ -= demand;
+  return true;
+}
+
 void DenseFormat::apply_to_column(size_t column_index, Vector& values) const {
   values.type_id = columns_[column_index].type_id;
   values.scale = columns_[column_index].scale;

@@ -13,6 +13,8 @@ class DenseFormat {
  public:
   // Returns false if `results` does not qualify together with the earlier batches.
   [[nodiscard]] bool try_add_batch(const Batch& results);
+  // The same for all batches that `other` has accepted.
+  [[nodiscard]] bool try_add_format(const DenseFormat& other);
 
   [[nodiscard]] size_t get_sum_count() const { return columns_.size() - 1; }
   // Gives `values` the type and the scale of a column.
@@ -22,6 +24,8 @@ class DenseFormat {
   struct Column {
     TypeId type_id;
     uint8_t scale;
+
+    bool operator==(const Column&) const = default;
   };
 
   std::vector<Column> columns_;

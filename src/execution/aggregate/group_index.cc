@@ -27,6 +27,13 @@ constexpr uint64_t kArraySlotsPerGroup = 16;
 
 constexpr uint32_t kBitmapSlotsPerArraySlot = 32;
 
+// The cache, or the array that replaces it, fits the L2 cache together with the accumulators.
+constexpr uint32_t kCacheBitCount = 13;
+constexpr uint32_t kMaxCachedWordCount = 2;
+constexpr uint32_t kMaxCachedArrayBitCount = 19;
+// Where the width of a key does not matter, a growing field gets up to this many further bits.
+constexpr uint32_t kSpareBitCount = 8;
+
 // Sorting a key costs a fraction of inserting a new one into a table that exceeds the L2 cache, but
 // more than finding an existing one, and it takes longer per key the more there are.
 constexpr uint32_t kMinGroupCountToAppend = 1 << 11;
@@ -121,11 +128,13 @@ bool GroupIndex::Field::covers_range(IntegerRange range) const {
   return low <= high && high <= get_mask();
 }
 
-void GroupIndex::Field::resize(IntegerRange range, IntegerRange new_values) {
+void GroupIndex::Field::resize(IntegerRange range, IntegerRange new_values,
+                               uint32_t spare_bit_count) {
   // A field is rebased at most once per width, which bounds the number of repackings.
   const uint32_t min_bit_count = std::min(bit_count + (was_rebased ? 1 : 0), 64U);
   const uint32_t old_bit_count =
       std::exchange(bit_count, std::max(get_bit_count(range), min_bit_count));
+  bit_count = std::max(bit_count, std::min(bit_count + spare_bit_count, kMaxSharedBitCount));
   if (bit_count > kMaxSharedBitCount) bit_count = 64;
   was_rebased = bit_count == old_bit_count && bit_count != 0;
 
@@ -144,7 +153,7 @@ GroupIndex::GroupIndex(size_t part_count, bool reports_groups)
     : fields_(part_count), reports_groups_(reports_groups) {}
 
 size_t GroupIndex::get_byte_count() const {
-  return (keys_.capacity() + key_bitmap_.size()) * sizeof(uint64_t) +
+  return (keys_.capacity() + key_bitmap_.size() + cache_.size()) * sizeof(uint64_t) +
          (group_of_key_.size() + appended_keys_.capacity()) * sizeof(uint32_t) +
          hash_table_.get_byte_count();
 }
@@ -198,7 +207,11 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
       range = unite_ranges(range, old_range);
     }
     if (new_fields.empty()) new_fields = fields_;
-    new_fields[index].resize(range, new_values);
+    const bool is_width_free =
+        is_caching() || (lookup_ == Lookup::kHashTable && total_bit_count_ > 32);
+    const uint32_t unused_bit_count = 64 * word_count_ - total_bit_count_;
+    new_fields[index].resize(range, new_values,
+                             is_width_free ? std::min(kSpareBitCount, unused_bit_count / 3) : 0);
   }
   if (new_fields.empty()) return false;
   repack_keys(std::move(new_fields));
@@ -226,12 +239,18 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
   };
   if (word_count != word_count_ || !std::ranges::equal(fields_, new_fields, keeps_bits)) {
     UninitializedVector<uint64_t> keys(group_count_ * word_count, 0);
-    for (size_t group = 0; group < group_count_; ++group) {
-      for (size_t index = 0; index < fields_.size(); ++index) {
-        const Field& field = new_fields[index];
-        const uint64_t value = fields_[index].read_value(&keys_[group * word_count_]);
-        keys[group * word_count + field.word_index] |= (value - field.base) << field.shift;
-      }
+    for (size_t index = 0; index < fields_.size(); ++index) {
+      if (new_fields[index].bit_count == 0) continue;
+      const auto move_field = [&](auto old_stride, auto new_stride) {
+        for_each_row(group_count_, [=, from = fields_[index], to = new_fields[index],
+                                    input = keys_.data(), output = keys.data()](size_t group) {
+          const uint64_t value = from.read_value(input + group * old_stride);
+          output[group * new_stride + to.word_index] |= (value - to.base) << to.shift;
+        });
+      };
+      constexpr std::integral_constant<size_t, 1> kOneWord;
+      word_count == 1 && word_count_ == 1 ? move_field(kOneWord, kOneWord)
+                                          : move_field(size_t{word_count_}, word_count);
     }
     keys_ = std::move(keys);
   }
@@ -241,6 +260,10 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
 }
 
 GroupIndex::Lookup GroupIndex::choose_lookup() const {
+  if (are_repeated_groups_allowed_) {
+    if (is_array_allowed_ && total_bit_count_ <= kMaxCachedArrayBitCount) return Lookup::kArray;
+    if (word_count_ <= kMaxCachedWordCount) return Lookup::kCache;
+  }
   if (total_bit_count_ > kMaxArrayBitCount) return Lookup::kHashTable;
   const uint64_t size =
       (uint64_t{1} << total_bit_count_) / (reports_groups_ ? 1 : kBitmapSlotsPerArraySlot);
@@ -257,6 +280,7 @@ void GroupIndex::release_lookup_table() {
   group_of_key_ = PooledVector<uint32_t>();
   key_bitmap_ = PooledVector<uint64_t>();
   hash_table_ = {};
+  cache_ = PooledVector<uint64_t>();
 }
 
 // Reserves capacity for `row_count` more groups.
@@ -271,6 +295,8 @@ void GroupIndex::rebuild_lookup_table(uint32_t row_count) {
   } else if (lookup_ == Lookup::kBitmap) {
     key_bitmap_.resize((size_t{1} << total_bit_count_) / 64);
     for (const uint64_t key : keys_) key_bitmap_[key / 64] |= uint64_t{1} << key % 64;
+  } else if (lookup_ == Lookup::kCache) {
+    cache_.resize((word_count_ + 1) << kCacheBitCount);
   } else if (word_count_ == 1) {
     hash_table_.rebuild(group_count_, row_count, [keys = keys_.data()](size_t group) {
       return combine_hash(0, keys[group]);
@@ -413,7 +439,8 @@ std::vector<uint32_t> GroupIndex::remove_repeated_rows(uint8_t* is_unresolved, u
   return repeated_rows;
 }
 
-bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count) {
+// Fills words_ and hashes_.
+void GroupIndex::pack_and_hash_keys(std::span<const KeyPart> parts, uint32_t row_count) {
   uint64_t* words = reserve_buffer(words_, size_t{row_count} * word_count_);
   uint64_t* hashes = reserve_buffer(hashes_, row_count);
   for (uint32_t word_index = 0; word_index < word_count_; ++word_index) {
@@ -426,6 +453,46 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
                    [=](size_t row) { hashes[row] = combine_hash(hashes[row], word[row]); });
     }
   }
+}
+
+// No load depends on an earlier row, unless that has the same slot, and there is no branch.
+template <size_t kWordCount>
+void GroupIndex::look_up_in_cache(std::span<const KeyPart> parts, uint32_t row_count) {
+  pack_and_hash_keys(parts, row_count);
+  first_rows_.resize(row_count);
+  const uint64_t* words = words_.data();
+  const uint64_t* hashes = hashes_.data();
+  uint64_t* cache = cache_.data();
+  uint32_t* groups = groups_.data();
+  uint32_t* first_rows = first_rows_.data();
+  const uint64_t first_number = group_count_ + 1;
+  uint64_t added_count = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    uint64_t* slot = cache + (hashes[row] >> (64 - kCacheBitCount)) * (kWordCount + 1);
+    uint64_t differences = slot[kWordCount] == 0 ? 1 : 0;
+    for (size_t word = 0; word < kWordCount; ++word) {
+      differences |=
+          std::exchange(slot[word], words[word * row_count + row]) ^ words[word * row_count + row];
+    }
+    const uint64_t is_new = differences != 0 ? 1 : 0;
+    slot[kWordCount] ^= (slot[kWordCount] ^ (first_number + added_count)) & -is_new;
+    groups[row] = slot[kWordCount] - 1;
+    first_rows[added_count] = row;
+    added_count += is_new;
+  }
+  first_rows_.resize(added_count);
+  keys_.resize((group_count_ + added_count) * kWordCount);
+  uint64_t* output = keys_.data() + group_count_ * kWordCount;
+  for (const uint32_t row : first_rows_) {
+    for (size_t word = 0; word < kWordCount; ++word) *output++ = words[word * row_count + row];
+  }
+  group_count_ += added_count;
+}
+
+bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count) {
+  pack_and_hash_keys(parts, row_count);
+  const uint64_t* words = words_.data();
+  const uint64_t* hashes = hashes_.data();
   const bool is_single_group = word_count_ == 1 && are_all_equal(words, row_count);
   if (is_single_group) row_count = 1;
 
@@ -534,6 +601,11 @@ GroupedRows GroupIndex::find_groups(std::span<const KeyPart> parts, uint32_t row
     return {nullptr, row_count, group_count_, first_rows_};
   }
   uint32_t* groups = reserve_buffer(groups_, row_count);
+  if (is_caching()) {
+    word_count_ == 1 ? look_up_in_cache<1>(parts, row_count)
+                     : look_up_in_cache<kMaxCachedWordCount>(parts, row_count);
+    return {groups, row_count, group_count_, first_rows_};
+  }
   const bool is_single_group = lookup_ == Lookup::kHashTable
                                    ? look_up_in_hash_table(parts, row_count)
                                    : look_up_in_array(parts, row_count);

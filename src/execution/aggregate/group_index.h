@@ -65,6 +65,14 @@ class GroupIndex {
   void remove_duplicates();
   // Returns whether find_groups() is appending keys without looking them up.
   [[nodiscard]] bool is_appending() const { return lookup_ == Lookup::kAppend; }
+  // Replaces the hash table by a cache of recent keys. A key that is not in it gets a new group,
+  // even if it has one. With `starts_with_cache`, no array is tried.
+  // Precondition: there are no groups.
+  void allow_repeated_groups(bool starts_with_cache) {
+    are_repeated_groups_allowed_ = true;
+    is_array_allowed_ = !starts_with_cache;
+  }
+  [[nodiscard]] bool is_caching() const { return lookup_ == Lookup::kCache; }
   // The result is valid until the next call. Precondition: `row_count` > 0.
   GroupedRows find_groups(std::span<const KeyPart> parts, uint32_t row_count);
 
@@ -96,10 +104,10 @@ class GroupIndex {
     }
     [[nodiscard]] bool covers_range(IntegerRange range) const;
     // Makes the field cover `range`, which is `new_values` extended by the stored values.
-    void resize(IntegerRange range, IntegerRange new_values);
+    void resize(IntegerRange range, IntegerRange new_values, uint32_t spare_bit_count);
   };
 
-  enum class Lookup : uint8_t { kNone, kArray, kBitmap, kHashTable, kAppend };
+  enum class Lookup : uint8_t { kNone, kArray, kBitmap, kHashTable, kAppend, kCache };
 
   [[nodiscard]] IntegerRange get_stored_range(size_t part_index) const;
   bool widen_fields(std::span<const KeyPart> parts, uint32_t row_count);
@@ -113,6 +121,9 @@ class GroupIndex {
   bool look_up_in_array(std::span<const KeyPart> parts, uint32_t row_count);
   bool look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count);
   void look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count);
+  template <size_t kWordCount>
+  void look_up_in_cache(std::span<const KeyPart> parts, uint32_t row_count);
+  void pack_and_hash_keys(std::span<const KeyPart> parts, uint32_t row_count);
   void update_appending();
   void stop_appending();
   // Moves `appended_keys_` to `keys_`.
@@ -127,6 +138,8 @@ class GroupIndex {
   bool reports_groups_;
   bool trusts_ranges_ = false;
   bool are_duplicates_allowed_ = false;
+  bool are_repeated_groups_allowed_ = false;
+  bool is_array_allowed_ = true;
   // Whether keys were appended since the last remove_duplicates().
   bool has_appended_keys_ = false;
   uint32_t word_count_ = 1;
@@ -143,6 +156,8 @@ class GroupIndex {
   PooledVector<uint32_t> group_of_key_;
   PooledVector<uint64_t> key_bitmap_;
   IdTable hash_table_;
+  // Each slot has the words of a key, and then its group plus 1, or 0 if it is empty.
+  PooledVector<uint64_t> cache_;
 
   // Per-batch buffers. `words_` holds word 0 of all rows, then word 1, and so on.
   UninitializedVector<uint32_t> groups_;

@@ -17,6 +17,8 @@ constexpr uint64_t kMinBufferedRowCount = 1 << 22;
 constexpr uint64_t kMaxBufferedRowCount = 1 << 24;
 // Reserved for each merged group of a RangeAggregation, which one batch can move to a hash table.
 constexpr size_t kLookupBytesPerGroup = 16;
+// The first batch that is moved to a ResultBuffer is the sample for its scheme.
+constexpr uint32_t kBufferedBatchRowCount = 1 << 13;
 
 // A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
 constexpr uint32_t kMinEmptiedGroupCount = 256;
@@ -24,9 +26,10 @@ constexpr size_t kMinEmptiedByteCount = 16 << 20;
 
 }  // namespace
 
-GroupTable::GroupTable(const Aggregation& aggregation)
+GroupTable::GroupTable(const Aggregation& aggregation, SharedPartitionScheme* shared_scheme)
     : aggregation_(aggregation),
-      lookup_table_(std::make_unique<PartitionedTable>(aggregation)),
+      shared_scheme_(shared_scheme),
+      lookup_table_(std::make_unique<PartitionedTable>(aggregation, shared_scheme)),
       next_check_group_count_(RangeAggregation::supports_aggregation(aggregation)
                                   ? kMinCheckedGroupCount
                                   : UINT64_MAX) {}
@@ -55,7 +58,7 @@ bool GroupTable::try_start_ranges(const Batch& batch) {
 void GroupTable::add_results(const Batch& results) {
   if (ranges_) {
     if (ranges_->try_add_results(results)) return;
-    lookup_table_ = std::make_unique<PartitionedTable>(*merging_aggregation_);
+    lookup_table_ = std::make_unique<PartitionedTable>(*merging_aggregation_, shared_scheme_);
     for (Batch groups; ranges_->read_results(groups, kBatchRowCount);) {
       lookup_table_->add_batch(groups);
     }
@@ -88,6 +91,16 @@ bool GroupTable::try_merge_runs() {
   if (!ranges_ || ranges_->get_buffered_row_count() < 2 * range_group_count_) return false;
   merge_buffered_rows();
   return true;
+}
+
+ResultBuffer& GroupTable::buffer_groups() {
+  if (has_buffer()) return *lookup_table_->get_buffer();
+  auto table = std::make_unique<PartitionedTable>(aggregation_, shared_scheme_);
+  for (Batch results; read_results(results, kBufferedBatchRowCount);)
+    table->buffer_results(results);
+  ranges_ = nullptr;
+  lookup_table_ = std::move(table);
+  return *lookup_table_->get_buffer();
 }
 
 size_t GroupTable::get_byte_count() const {

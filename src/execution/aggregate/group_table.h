@@ -14,19 +14,21 @@ namespace mpp {
 // They move back for good when that refuses a batch.
 class GroupTable {
  public:
-  // `aggregation` outlives the table.
-  explicit GroupTable(const Aggregation& aggregation);
+  // The arguments outlive the table.
+  GroupTable(const Aggregation& aggregation, SharedPartitionScheme* shared_scheme);
 
-  // See AggregationTable::expect_input().
-  void expect_input(uint64_t row_count, uint32_t group_count) {
-    lookup_table_->expect_input(row_count, group_count);
-    next_check_group_count_ = UINT64_MAX;
-  }
   void add_batch(const Batch& batch);
   // Aggregates the buffered rows.
   void merge_buffered_rows();
   // Merges sorted runs if that may halve their size. Returns whether it did.
   bool try_merge_runs();
+  // Moves all groups to a ResultBuffer, unless they are in one, and returns it. Only its readers
+  // and read_results() may follow. Precondition: there are groups, and
+  // PartitionScheme::supports_aggregation().
+  ResultBuffer& buffer_groups();
+  [[nodiscard]] bool has_buffer() const {
+    return !ranges_ && lookup_table_->get_buffer() != nullptr;
+  }
 
   // A lower bound, which is exact after merge_buffered_rows(). Without keys it is always 1.
   [[nodiscard]] uint64_t get_group_count() const {
@@ -50,6 +52,7 @@ class GroupTable {
   void add_results(const Batch& results);
 
   const Aggregation& aggregation_;
+  SharedPartitionScheme* shared_scheme_;
   // Set once the groups have moved. Input rows are then converted to results.
   std::optional<Aggregation> merging_aggregation_;
   // Exactly one of these two is set.
@@ -62,8 +65,9 @@ class GroupTable {
 };
 
 struct BudgetedTable {
-  BudgetedTable(const Aggregation& aggregation, MemoryBudget& budget)
-      : table(aggregation), reservation(budget) {}
+  BudgetedTable(const Aggregation& aggregation, MemoryBudget& budget,
+                SharedPartitionScheme* shared_scheme = nullptr)
+      : table(aggregation, shared_scheme), reservation(budget) {}
 
   // Returns false if the table should be emptied to stay within the budget.
   bool add_batch(const Batch& batch);

@@ -174,10 +174,6 @@ void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {
   parts.resize(first_part_index_ + get_part_count(), {RepeatedValue<int64_t>{0}, {0, 0}});
 }
 
-std::unique_ptr<KeyEncoder> KeyColumn::release_key_encoder() {
-  return representative_builder_ ? nullptr : std::move(encoder_);
-}
-
 void KeyColumn::add_groups(const Vector& column, std::span<const uint32_t> first_rows) {
   if (representative_builder_ && !first_rows.empty()) {
     representative_builder_->append_vector(select_rows(column, first_rows));
@@ -196,12 +192,7 @@ Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint3
     return part;
   };
   const PhysicalType physical_type = get_physical_type(type_id_);
-  if (is_interned_) {
-    Vector ids = read_part(0);
-    if (encoder_) return encoder_->decode_ids(ids, index.get_group_count());
-    ids.type_id = TypeId::kInt64;
-    return ids;
-  }
+  if (is_interned_) return encoder_->decode_ids(read_part(0), index.get_group_count());
   Vector keys = read_part(1);
   if (physical_type == PhysicalType::kInt128) {
     keys = combine_words(type_id_, keys, read_part(2));

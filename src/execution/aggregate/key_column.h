@@ -37,8 +37,6 @@ class KeyColumn {
   [[nodiscard]] uint32_t get_interned_count() const {
     return encoder_ ? encoder_->get_id_count() : 0;
   }
-  // Returns null unless ids determine the keys. Otherwise read_keys() then returns the kInt64 ids.
-  std::unique_ptr<KeyEncoder> release_key_encoder();
   [[nodiscard]] size_t get_byte_count() const;
 
  private:

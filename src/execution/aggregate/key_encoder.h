@@ -8,6 +8,11 @@
 
 namespace mpp {
 
+// Returns the rows of `dictionary` at `ids`, a kInt64 vector that is part of a result with about
+// `group_count` rows.
+Vector look_up_ids(const Vector& ids, const std::shared_ptr<const Vector>& dictionary,
+                   uint64_t group_count);
+
 // Converts the values of one grouping column to interned ids, and back.
 class KeyEncoder {
  public:
@@ -16,8 +21,6 @@ class KeyEncoder {
 
   // The result is valid until the next call, while `column` is.
   KeyPart encode_values(const Vector& column);
-  // Returns the ids as a kInt64 vector.
-  Vector encode_as_vector(const Vector& column);
   void intern_rows(const Vector& values, uint32_t* ids);
   // `ids` is a flat kInt64 vector, and part of a result with about `group_count` rows. No value
   // may be encoded after the first call.

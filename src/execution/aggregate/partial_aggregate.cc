@@ -6,6 +6,7 @@
 
 #include "execution/aggregate/code_aggregate.h"
 #include "execution/aggregate/group_table.h"
+#include "execution/aggregate/repeat_sampler.h"
 #include "execution/pipeline/columns.h"
 
 namespace mpp {
@@ -27,9 +28,7 @@ constexpr double kMinInputFactor = 8;
 constexpr double kMinRepeatCount = 32;
 // Grouping is tried again, with a longer sample, after this many times the rows of the last one.
 constexpr uint64_t kBypassFactor = 32;
-// A CodeAggregate is considered when a table has this many groups.
-constexpr uint64_t kCodeCheckGroupCount = 1 << 14;
-// It is given up once this fraction of its groups repeats an earlier one.
+// A CodeAggregate is given up once this fraction of its groups repeats an earlier one.
 constexpr double kMaxReemittedFraction = 0.3;
 
 struct Sample {
@@ -71,11 +70,17 @@ class PartialAggregate final : public Transform {
   TransformResult transform(Batch& input, Batch& output) override {
     if (is_draining_) return drain_table(output);
     if (code_aggregate_) {
-      if (code_aggregate_->get_reemitted_fraction() <= kMaxReemittedFraction &&
+      if (emitted_keys_.get_repeat_fraction() <= kMaxReemittedFraction &&
           code_aggregate_->get_removed_fraction() >= kMinRepeatFraction / 2) {
-        return code_aggregate_->transform(input, output);
+        Batch results;
+        const TransformResult result = code_aggregate_->transform(input, results);
+        if (results.row_count > 0) {
+          emitted_keys_.add_rows(std::span(results.columns).first(aggregation_.key_types.size()));
+          output = aggregation_.select_output_columns(results);
+        }
+        return result;
       }
-      if (code_aggregate_->flush(output)) return TransformResult::kHasMoreOutput;
+      if (flush_code_aggregate(output)) return TransformResult::kHasMoreOutput;
       code_aggregate_.reset();
     }
     if (bypass_row_count_ > 0) {
@@ -92,13 +97,20 @@ class PartialAggregate final : public Transform {
   bool flush(Batch& output) override {
     Batch results;
     if (!table_->table.read_results(results)) {
-      return !is_draining_ && code_aggregate_ && code_aggregate_->flush(output);
+      return !is_draining_ && code_aggregate_ && flush_code_aggregate(output);
     }
     output = aggregation_.select_output_columns(results);
     return true;
   }
 
  private:
+  bool flush_code_aggregate(Batch& output) {
+    Batch results;
+    if (!code_aggregate_->flush(results)) return false;
+    output = aggregation_.select_output_columns(results);
+    return true;
+  }
+
   void start_table() {
     table_.emplace(aggregation_, budget_);
     last_sample_ = {};
@@ -111,7 +123,8 @@ class PartialAggregate final : public Transform {
   // one, equal keys are close together in the input, and mostly share a dictionary.
   bool try_start_code_aggregate(const Batch& input) {
     const uint64_t group_count = table_->table.get_group_count();
-    if (group_count < kCodeCheckGroupCount || std::exchange(was_code_aggregate_considered_, true))
+    if (group_count < CodeAggregate::kMinGroupCount ||
+        std::exchange(was_code_aggregate_considered_, true))
       return false;
     const double repeat_fraction = make_sample(group_count).get_repeat_fraction();
     const bool is_promising = repeat_fraction >= kMinRepeatFraction &&
@@ -164,6 +177,8 @@ class PartialAggregate final : public Transform {
   std::optional<BudgetedTable> table_;
   // Takes all input while it is set.
   std::optional<CodeAggregate> code_aggregate_;
+  // The groups that it has emitted.
+  RepeatSampler emitted_keys_;
   bool was_code_aggregate_considered_ = false;
   uint64_t min_sample_row_count_ = kFirstSampleRowCount;
   uint64_t next_sample_row_count_ = 0;

@@ -8,6 +8,7 @@
 
 #include "common/integer_range.h"
 #include "execution/aggregate/group_index.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/expression/vector_operations.h"
 
 namespace mpp {
@@ -17,6 +18,8 @@ namespace {
 constexpr uint32_t kBlockRowCount = kBatchRowCount - 32;
 // The hardware prefetcher does not follow one stream of stores per partition.
 constexpr size_t kPrefetchedWordCount = 16;
+// A vector and the smallest blocks of its arrays.
+constexpr size_t kVectorOverheadBytes = 1024;
 
 // What the rows of one block have in common in one column.
 struct ColumnFormat {
@@ -182,17 +185,18 @@ struct PartitionedRows::Layout {
 };
 
 void PartitionedRows::open_block(uint32_t partition_index) {
-  const Block& block = blocks_[partition_index].emplace_back(
+  const Block& block = partitions_[partition_index].blocks_.emplace_back(
       layout_, allocate_array<uint64_t>(size_t{layout_->word_count} * kBlockRowCount),
       kBlockRowCount);
   cursors_[partition_index] = block.words.get();
   ends_[partition_index] = block.words.get() + kBlockRowCount;
-  byte_count_ += layout_->get_block_byte_count();
+  partitions_[partition_index].byte_count_ += layout_->get_block_byte_count();
 }
 
 void PartitionedRows::close_block(uint32_t partition_index) {
   if (cursors_[partition_index] == nullptr) return;
-  blocks_[partition_index].back().row_count -= ends_[partition_index] - cursors_[partition_index];
+  partitions_[partition_index].blocks_.back().row_count -=
+      ends_[partition_index] - cursors_[partition_index];
   cursors_[partition_index] = ends_[partition_index] = nullptr;
 }
 
@@ -218,7 +222,25 @@ template <typename Visitor>
   }
 }
 
+void PartitionedRows::add_unpacked_rows(const Batch& batch, const uint8_t* partition_indexes) {
+  const RowPartitions rows = partition_rows(
+      {partition_indexes, partition_indexes + batch.row_count}, kPartitionCount, std::identity());
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    if (rows.get_rows(index).empty()) continue;
+    close_block(index);
+    // The copy retains no other strings.
+    const Batch selected = select_rows(batch, rows.get_rows(index));
+    const auto copy = std::make_shared<const Batch>(BatchDetacher().detach_batch(selected));
+    partitions_[index].byte_count_ +=
+        copy->get_byte_count() + copy->columns.size() * kVectorOverheadBytes;
+    partitions_[index].blocks_.push_back({.row_count = copy->row_count, .unpacked_rows = copy});
+  }
+}
+
 void PartitionedRows::add_batch(const Batch& batch, const uint8_t* partition_indexes) {
+  if (std::ranges::count(batch.columns, PhysicalType::kString, &Vector::physical_type) > 0) {
+    return add_unpacked_rows(batch, partition_indexes);
+  }
   Layout layout;
   FieldValues values;
   for (const Vector& column : batch.columns) {
@@ -267,13 +289,27 @@ void PartitionedRows::add_batch(const Batch& batch, const uint8_t* partition_ind
   }
 }
 
-bool PartitionedRows::take_batch(uint32_t partition_index, Batch& batch) {
-  std::deque<Block>& blocks = blocks_[partition_index];
-  if (blocks.empty()) return false;
+void PartitionedRows::take_rows(PartitionedRows& other) {
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    close_block(index);
+    Blocks added = other.take_partition(index);
+    std::ranges::move(added.blocks_, std::back_inserter(partitions_[index].blocks_));
+    partitions_[index].byte_count_ += added.byte_count_;
+  }
+}
+
+PartitionedRows::Blocks PartitionedRows::take_partition(uint32_t partition_index) {
   close_block(partition_index);
-  const Block block = std::move(blocks.front());
-  blocks.pop_front();
-  byte_count_ -= block.layout->get_block_byte_count();
+  return std::exchange(partitions_[partition_index], {});
+}
+
+bool PartitionedRows::Blocks::take_batch(Batch& batch) {
+  if (taken_count_ == blocks_.size()) return false;
+  const Block block = std::exchange(blocks_[taken_count_++], {});
+  if (block.unpacked_rows) {
+    batch = *block.unpacked_rows;
+    return true;
+  }
   // Prefetching is faster than the loads of the unpacking, which start a new stream in each page.
   for (size_t word = 0; word < block.layout->word_count; ++word) {
     for (size_t row = 0; row < block.row_count; row += kCacheLineBytes / sizeof(uint64_t)) {
@@ -284,10 +320,21 @@ bool PartitionedRows::take_batch(uint32_t partition_index, Batch& batch) {
   return true;
 }
 
-size_t PartitionedRows::get_row_count(uint32_t partition_index) const {
+size_t PartitionedRows::Blocks::get_row_count() const {
   size_t row_count = 0;
-  for (const Block& block : blocks_[partition_index]) row_count += block.row_count;
-  return row_count - (ends_[partition_index] - cursors_[partition_index]);
+  for (const Block& block : blocks_) row_count += block.row_count;
+  return row_count;
+}
+
+size_t PartitionedRows::get_row_count(uint32_t partition_index) const {
+  return partitions_[partition_index].get_row_count() -
+         (ends_[partition_index] - cursors_[partition_index]);
+}
+
+size_t PartitionedRows::get_byte_count() const {
+  size_t byte_count = 0;
+  for (const Blocks& partition : partitions_) byte_count += partition.byte_count_;
+  return byte_count;
 }
 
 }  // namespace mpp

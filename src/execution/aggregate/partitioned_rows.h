@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -10,25 +9,10 @@
 
 namespace mpp {
 
-// Buffers rows of fixed-width columns in partitions, each in order of arrival. The columns of a row
-// are bit-packed into as few 64-bit words as their ranges allow, because the cost of partitioning
-// is one scattered store per word, and the memory traffic.
+// Buffers rows in partitions, each in order of arrival. The columns of a row are bit-packed into as
+// few 64-bit words as their ranges allow, because the cost of partitioning is one scattered store
+// per word, and the memory traffic. Rows with a string are only selected, which is slow.
 class PartitionedRows {
- public:
-  static constexpr uint32_t kPartitionBitCount = 6;
-  static constexpr uint32_t kPartitionCount = 1 << kPartitionBitCount;
-
-  // Precondition: `partition_indexes` has one element per row, and no column is kString.
-  void add_batch(const Batch& batch, const uint8_t* partition_indexes);
-  // Packs later rows regardless of the ranges of the earlier ones.
-  void reset_layout();
-  // Removes the oldest rows of a partition. Returns false if it has none.
-  bool take_batch(uint32_t partition_index, Batch& batch);
-
-  [[nodiscard]] size_t get_row_count(uint32_t partition_index) const;
-  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
-
- private:
   struct Layout;
   struct Block {
     std::shared_ptr<const Layout> layout;
@@ -36,8 +20,43 @@ class PartitionedRows {
     std::shared_ptr<uint64_t[]> words;
     // The block's capacity while it is open.
     uint32_t row_count = 0;
+    // Replaces `layout` and `words` for rows with a string.
+    std::shared_ptr<const Batch> unpacked_rows;
   };
 
+ public:
+  static constexpr uint32_t kPartitionBitCount = 6;
+  static constexpr uint32_t kPartitionCount = 1 << kPartitionBitCount;
+
+  // The rows of one partition.
+  class Blocks {
+   public:
+    // Removes the oldest rows. Returns false if there are none.
+    bool take_batch(Batch& batch);
+    [[nodiscard]] size_t get_row_count() const;
+
+   private:
+    friend class PartitionedRows;
+
+    std::vector<Block> blocks_;
+    size_t taken_count_ = 0;
+    size_t byte_count_ = 0;
+  };
+
+  // Precondition: `partition_indexes` has one element per row.
+  void add_batch(const Batch& batch, const uint8_t* partition_indexes);
+  // Packs later rows regardless of the ranges of the earlier ones.
+  void reset_layout();
+  // Appends all rows of `other`, which is then empty.
+  void take_rows(PartitionedRows& other);
+  // Empties one partition. Calls for different partitions may run concurrently.
+  Blocks take_partition(uint32_t partition_index);
+
+  [[nodiscard]] size_t get_row_count(uint32_t partition_index) const;
+  [[nodiscard]] size_t get_byte_count() const;
+
+ private:
+  void add_unpacked_rows(const Batch& batch, const uint8_t* partition_indexes);
   // Appends word 0 of each row to its partition, and calls visit_target(row, its address).
   template <typename Visitor>
   void scatter_first_words(std::span<const uint64_t> words, const uint8_t* partition_indexes,
@@ -46,11 +65,10 @@ class PartitionedRows {
   void close_block(uint32_t partition_index);
 
   std::shared_ptr<const Layout> layout_;
-  std::array<std::deque<Block>, kPartitionCount> blocks_;
+  std::array<Blocks, kPartitionCount> partitions_;
   // The unused part of word 0 in the last block of each partition. Null if that block is closed.
   std::array<uint64_t*, kPartitionCount> cursors_{};
   std::array<uint64_t*, kPartitionCount> ends_{};
-  size_t byte_count_ = 0;
 };
 
 }  // namespace mpp

@@ -2,9 +2,6 @@
 
 #include <utility>
 
-#include "common/hash.h"
-#include "execution/containers/batch_buffer.h"
-
 namespace mpp {
 namespace {
 
@@ -14,8 +11,7 @@ constexpr size_t kMaxSplitByteCount = 1 << 20;
 // Joins the results of a table's own partitions, which would otherwise be split into tiny batches.
 bool read_joined_results(GroupTable& table, Batch& results) {
   BatchBuffer buffer;
-  while (buffer.get_row_count() < kSplitRowCount && buffer.get_byte_count() < kMaxSplitByteCount &&
-         table.read_results(results, kSplitRowCount)) {
+  while (!PartitionSet::is_full(buffer) && table.read_results(results, kSplitRowCount)) {
     buffer.append_batch(std::exchange(results, {}));
   }
   if (buffer.get_row_count() == 0) return false;
@@ -26,9 +22,12 @@ bool read_joined_results(GroupTable& table, Batch& results) {
 }  // namespace
 
 void ResultPartition::add_batch(Batch batch, bool may_retain) {
+  const size_t byte_count = batch.get_byte_count();
+  added_row_count_ += batch.row_count;
+  added_byte_count_ += byte_count;
   const MutexLock lock(mutex_);
   const size_t retained_byte_count = reservation_.get_byte_count();
-  if (may_retain && reservation_.resize(retained_byte_count + batch.get_byte_count())) {
+  if (may_retain && reservation_.resize(retained_byte_count + byte_count)) {
     batches_.push_back(std::move(batch));
     return;
   }
@@ -49,27 +48,32 @@ bool ResultPartition::read_batch(Batch& batch) {
   return file_ && file_->read_batch(batch);
 }
 
-PartitionSet::PartitionSet(const OperatorContext& context, uint32_t level)
-    : key_count_(std::get<AggregateOperator>(context.node.operation).keys.size()), level_(level) {
+PartitionSet::PartitionSet(const OperatorContext& context, std::vector<size_t> key_indexes,
+                           uint32_t level)
+    : key_indexes_(std::move(key_indexes)), level_(level) {
   for (uint32_t index = 0; index < kPartitionCount; ++index) {
     partitions_.push_back(std::make_unique<ResultPartition>(context, level));
   }
 }
 
-void PartitionSet::add_results(GroupTable& table, bool may_retain) {
+bool PartitionSet::is_full(const BatchBuffer& buffer) {
+  return buffer.get_row_count() >= kSplitRowCount || buffer.get_byte_count() >= kMaxSplitByteCount;
+}
+
+void PartitionSet::add_rows(const Batch& rows, bool may_retain) {
   const uint32_t shift = (level_ - 1) * kBitsPerLevel;
-  Batch results;
-  while (read_joined_results(table, results)) {
-    std::vector<uint64_t> hashes(results.row_count);
-    hash_keys(std::span(results.columns).first(key_count_), hashes);
-    const RowPartitions partitions =
-        partition_rows(std::move(hashes), kPartitionCount,
-                       [=](uint64_t hash) { return (hash >> shift) % kPartitionCount; });
-    for (uint32_t index = 0; index < kPartitionCount; ++index) {
-      const std::span<const uint32_t> rows = partitions.get_rows(index);
-      if (!rows.empty()) partitions_[index]->add_batch(select_rows(results, rows), may_retain);
-    }
+  const RowPartitions partitions =
+      partition_rows(hash_batch(rows, key_indexes_), kPartitionCount,
+                     [=](uint64_t hash) { return (hash >> shift) % kPartitionCount; });
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    const std::span<const uint32_t> row_indexes = partitions.get_rows(index);
+    if (row_indexes.empty()) continue;
+    partitions_[index]->add_batch(select_rows(rows, row_indexes), may_retain);
   }
+}
+
+void PartitionSet::add_results(GroupTable& table, bool may_retain) {
+  for (Batch results; read_joined_results(table, results);) add_rows(results, may_retain);
 }
 
 }  // namespace mpp

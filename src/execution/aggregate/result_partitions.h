@@ -1,17 +1,19 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <vector>
 
 #include "common/mutex.h"
 #include "execution/aggregate/group_table.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/spill_file.h"
 
 namespace mpp {
 
-// Results of aggregation tables that remain to be merged, in memory or on disk. Any thread may add
-// batches; one thread then reads them.
+// Rows or results that remain to be aggregated, in memory or on disk. Any thread may add batches;
+// one thread then reads them.
 class ResultPartition {
  public:
   ResultPartition(const OperatorContext& context, uint32_t level)
@@ -23,10 +25,15 @@ class ResultPartition {
   bool read_batch(Batch& batch);
   // The number of times that these rows have been partitioned.
   [[nodiscard]] uint32_t get_level() const { return level_; }
+  // These include the rows that have been read.
+  [[nodiscard]] size_t get_added_row_count() const { return added_row_count_; }
+  [[nodiscard]] size_t get_added_byte_count() const { return added_byte_count_; }
 
  private:
   OperatorContext context_;
   uint32_t level_;
+  std::atomic<size_t> added_row_count_ = 0;
+  std::atomic<size_t> added_byte_count_ = 0;
   Mutex mutex_;
   std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);
   MemoryReservation reservation_ ABSL_GUARDED_BY(mutex_);
@@ -34,7 +41,7 @@ class ResultPartition {
   bool is_file_rewound_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
-// Splits results by the hash of their keys, so that each partition can be merged on its own.
+// Splits rows by the hash of their keys, so that each partition can be merged on its own.
 class PartitionSet {
  public:
   static constexpr uint32_t kBitsPerLevel = 5;
@@ -43,8 +50,12 @@ class PartitionSet {
   static constexpr uint32_t kMaxLevel = 48 / kBitsPerLevel;
 
   // The partitions have `level`, which is from 1 to kMaxLevel.
-  PartitionSet(const OperatorContext& context, uint32_t level);
+  PartitionSet(const OperatorContext& context, std::vector<size_t> key_indexes, uint32_t level);
 
+  // Returns whether `buffer` has enough rows to give each partition a batch.
+  static bool is_full(const BatchBuffer& buffer);
+  // Thread-safe.
+  void add_rows(const Batch& rows, bool may_retain);
   // Reads all results of `table`. Thread-safe.
   void add_results(GroupTable& table, bool may_retain);
   std::vector<std::unique_ptr<ResultPartition>> release_partitions() {
@@ -52,7 +63,7 @@ class PartitionSet {
   }
 
  private:
-  size_t key_count_;
+  std::vector<size_t> key_indexes_;
   uint32_t level_;
   std::vector<std::unique_ptr<ResultPartition>> partitions_;
 };

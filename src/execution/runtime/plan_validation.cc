@@ -296,12 +296,16 @@ class NodeValidator {
     require(aggregation.grouping_sets.empty(), "grouping sets were not expanded");
     check_columns(aggregation.keys);
     for (const Aggregate& aggregate : aggregation.aggregates) {
-      require(aggregate.function <= AggregateFunction::kPercentileSketch &&
-                  !aggregate.is_distinct &&
+      require(aggregate.function <= AggregateFunction::kPercentile && !aggregate.is_distinct &&
                   (aggregate.argument || aggregate.function == AggregateFunction::kCountRows),
               "an aggregate is invalid");
       if (aggregate.argument) check_column(*aggregate.argument);
       if (aggregate.filter) check_column(*aggregate.filter);
+      if (aggregate.weight) check_column(*aggregate.weight);
+      const double fraction = aggregate.percentile.fraction;
+      require(!aggregate.is_holistic() || (!aggregation.is_partial && !aggregation.keys.empty() &&
+                                           fraction >= 0 && fraction <= 1),
+              "a percentile is invalid");
     }
     available_columns_.clear();
     define_columns(aggregation.keys);

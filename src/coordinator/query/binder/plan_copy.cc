@@ -12,7 +12,8 @@ bool is_aggregate_repeatable(const QueryPlan& plan, AggregateFunction function, 
   using enum AggregateFunction;
   const Type type = plan.column_types[argument];
   return function == kCount || is_sketch(function) || (function == kSum && !is_float(type.id)) ||
-         ((function == kMin || function == kMax) && !has_distinguishable_equals(type));
+         ((function == kMin || function == kMax || function == kPercentile) &&
+          !has_distinguishable_equals(type));
 }
 
 // Returns whether all rows of a group have identical keys.

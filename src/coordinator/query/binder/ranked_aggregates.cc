@@ -1,8 +1,10 @@
 #include "coordinator/query/binder/ranked_aggregates.h"
 
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/list_aggregates.h"
+#include "coordinator/query/query_settings.h"
 #include "planner/aggregate_lowering.h"
 #include "postgres/datum_conversion.h"
 
@@ -61,13 +63,19 @@ struct Ranking {
   Expression first_position;
   Expression last_position;
   Expression value_count;
+  // Replaces those three if kPercentile aggregates select the values.
+  bool is_descending = false;
 };
 
 class RankedAggregation {
  public:
   RankedAggregation(QueryPlan& plan, const CallBuilder& calls, PlanNode& node,
-                    AggregateOperator& grouping)
-      : plan_(plan), calls_(calls), node_(node), grouping_(grouping) {}
+                    AggregateOperator& grouping, bool selects_percentiles)
+      : plan_(plan),
+        calls_(calls),
+        node_(node),
+        grouping_(grouping),
+        selects_percentiles_(selects_percentiles) {}
 
   // Merges rows with equal keys and values, so that fewer are sorted. The partial aggregation
   // passes its rows through if it finds few duplicates. Returns the projection that must follow
@@ -110,7 +118,11 @@ class RankedAggregation {
     if (!name.starts_with("percentile_") || !IsA(argument, Const)) refuse_aggregate(function_oid);
     const auto [entry, is_new] = rankings_.try_emplace(
         {keys, call.value_column, call.order[0].is_descending, call.aggregate->inputcollid});
-    if (is_new) entry->second = rank_values(call, keys);
+    if (is_new) {
+      entry->second = selects_percentiles_ ? Ranking{.value_column = call.value_column,
+                                                     .is_descending = call.order[0].is_descending}
+                                           : rank_values(call, keys);
+    }
     const Ranking& ranking = entry->second;
     const auto select_percentile = [&](const Expression& fraction) {
       return name == "percentile_cont" ? interpolate_values(ranking, fraction)
@@ -203,7 +215,19 @@ class RankedAggregation {
                          plan_.column_types[ranking.value_column]);
   }
 
+  Expression add_percentile(const Ranking& ranking, const Expression& fraction,
+                            PercentileRounding rounding) {
+    Aggregate aggregate{
+        .function = AggregateFunction::kPercentile,
+        .argument = ranking.value_column,
+        .percentile = {std::get<double>(fraction.value), rounding, ranking.is_descending}};
+    if (!weight_columns_.empty()) aggregate.weight = weight_columns_.at(ranking.value_column);
+    return add_aggregate(std::move(aggregate), plan_.column_types[ranking.value_column]);
+  }
+
   Expression select_discrete_value(const Ranking& ranking, const Expression& fraction) {
+    if (selects_percentiles_)
+      return add_percentile(ranking, fraction, PercentileRounding::kDiscrete);
     const Expression one = make_float64(1);
     const Expression position =
         apply(F_CEIL_FLOAT8, {apply(F_FLOAT8MUL, {fraction, ranking.value_count})});
@@ -216,12 +240,14 @@ class RankedAggregation {
     const auto get_offset = [&](const Expression& value_count) {
       return apply(F_FLOAT8MUL, {fraction, apply(F_FLOAT8MI, {value_count, one})});
     };
-    const auto select_rounded = [&](Oid rounding) {
+    const auto select_rounded = [&](PercentileRounding direction) {
+      if (selects_percentiles_) return add_percentile(ranking, fraction, direction);
+      const Oid rounding = direction == PercentileRounding::kDown ? F_FLOOR_FLOAT8 : F_CEIL_FLOAT8;
       return select_value(
           ranking, apply(F_FLOAT8PL, {apply(rounding, {get_offset(ranking.value_count)}), one}));
     };
-    const Expression lower = select_rounded(F_FLOOR_FLOAT8);
-    const Expression upper = select_rounded(F_CEIL_FLOAT8);
+    const Expression lower = select_rounded(PercentileRounding::kDown);
+    const Expression upper = select_rounded(PercentileRounding::kUp);
     const Expression offset = get_offset(calls_.cast_to_float64(count_values(ranking)));
     const Expression weight = apply(F_FLOAT8MI, {offset, apply(F_FLOOR_FLOAT8, {offset})});
     const auto [add, subtract, multiply] =
@@ -249,6 +275,8 @@ class RankedAggregation {
   const CallBuilder& calls_;
   PlanNode& node_;
   AggregateOperator& grouping_;
+  // All calls become kPercentile aggregates, and no window is added.
+  const bool selects_percentiles_;
   // After merge_equal_rows(): per value column, the number of values that a row stands for.
   ColumnMap weight_columns_;
   // By partition keys, value column, direction and collation.
@@ -280,6 +308,24 @@ bool is_merging_useful(const QueryPlan& plan, const AggregateOperator& grouping,
          });
 }
 
+bool is_selectable_percentile(const QueryPlan& plan, const RankedCall& call) {
+  if (!get_builtin_name(call.aggregate->aggfnoid).starts_with("percentile_")) return false;
+  Node* fraction = as_node(linitial(call.aggregate->aggdirectargs));
+  return IsA(fraction, Const) && !as<Const>(fraction)->constisnull && call.order.size() == 1 &&
+         call.order[0].column_id == call.value_column &&
+         get_physical_type(plan.column_types[call.value_column].id) != PhysicalType::kString;
+}
+
+// Without keys, all rows would go to one process, whereas all nodes share the work of a window.
+bool can_select_percentiles(const QueryPlan& plan, const AggregateOperator& grouping,
+                            std::span<const RankedCall> ranked_calls) {
+  return is_percentile_selection_enabled() && get_cluster_version() >= kPercentileVersion &&
+         !grouping.keys.empty() && grouping.grouping_sets.empty() &&
+         std::ranges::none_of(grouping.aggregates, &Aggregate::is_distinct) &&
+         std::ranges::all_of(ranked_calls,
+                             std::bind_front(is_selectable_percentile, std::cref(plan)));
+}
+
 }  // namespace
 
 bool is_ranked_aggregate(const Aggref& aggregate) {
@@ -304,7 +350,9 @@ SortGroupClause get_extremum_order(const Aggref& aggregate) {
 std::vector<Expression> add_aggregation(QueryPlan& plan, const CallBuilder& calls, PlanNode& node,
                                         AggregateOperator grouping,
                                         std::span<const RankedCall> ranked_calls) {
-  RankedAggregation aggregation(plan, calls, node, grouping);
+  RankedAggregation aggregation(
+      plan, calls, node, grouping,
+      !ranked_calls.empty() && can_select_percentiles(plan, grouping, ranked_calls));
   std::vector<NamedExpression> corrections;
   if (is_merging_useful(plan, grouping, ranked_calls)) {
     corrections = aggregation.merge_equal_rows(ranked_calls);

@@ -2,7 +2,8 @@
 
 // The aggregates that pick values by their position in a sort: percentiles, the mode, any_value
 // with ORDER BY, and min and max by an order that the engine's own aggregates lack. A window
-// numbers the values of each group, and the aggregation picks them by number.
+// numbers the values of each group, and the aggregation picks them by number. Percentiles of
+// fixed-width values by groups need no window; see AggregateFunction::kPercentile.
 
 #include "coordinator/query/binder/plan_builder.h"
 

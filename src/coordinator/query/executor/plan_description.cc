@@ -35,7 +35,8 @@ constexpr const char* kAggregateNames[] = {"count",
                                            "key_sample",
                                            "list",
                                            "distinct_sketch",
-                                           "percentile_sketch"};
+                                           "percentile_sketch",
+                                           "percentile"};
 constexpr const char* kJoinNames[] = {
     "Join",      "Left Join",       "Right Join",      "Full Join",   "Semi Join",
     "Anti Join", "Right Semi Join", "Right Anti Join", "Single Join", "Mark Join"};
