@@ -14,7 +14,7 @@ UPDATE = "UPDATE subscribed_orders SET total = total + 1"
 # The body of each transaction. `n` is its number, and `row_count` the initial size of the table.
 TRANSACTIONS = {
     "update of one row": f"{UPDATE} WHERE id = 1 + n * 7919::bigint % row_count",
-    "update of a frequent row": f"{UPDATE} WHERE id = (SELECT (row_count ^ (random() ^ 4))::bigint)",
+    "update of a frequent row": f"{UPDATE} WHERE id = (SELECT (row_count ^ (random() ^ 4))::int)",
     "insert and update": (
         "INSERT INTO subscribed_orders VALUES (row_count + n, 1, 'new');"
         f" {UPDATE}, status = 'paid' WHERE id = row_count + n - 1"
