@@ -19,7 +19,7 @@ constexpr size_t kReadBytes = 256 << 10;
 
 class PlainFileReader final : public InputStream {
  public:
-  explicit PlainFileReader(const InputFile& file)
+  explicit PlainFileReader(const LocalFile& file)
       : path_(file.path), descriptor_(open_input_file(file)) {}
   PlainFileReader(const PlainFileReader&) = delete;
   ~PlainFileReader() override { close(descriptor_); }
@@ -50,7 +50,7 @@ FileInput::FileInput(CopyFromState state, const std::string& pattern, CopyFormat
                     pg_encoding_to_char(state->file_encoding)),
         "", "Convert the files to UTF8, or load each one uncompressed.");
   }
-  for (InputFile& file : list_input_files(pattern)) {
+  for (LocalFile& file : list_input_files(pattern)) {
     file_byte_count_ += file.status.st_size;
     files_.push_back({std::move(file)});
   }

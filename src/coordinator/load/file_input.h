@@ -40,7 +40,7 @@ class FileInput final : public InputStream {
     return files_[line_offsets_.size() - 1].path;
   }
 
-  struct File : InputFile {
+  struct File : LocalFile {
     // The lines of its header, if the input omits it.
     uint64_t omitted_line_count = 0;
   };

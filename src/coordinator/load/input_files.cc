@@ -72,7 +72,7 @@ std::vector<std::string> list_matches(const std::string& pattern) {
               std::generic_category().message(error_number));
 }
 
-InputFile inspect_file(std::string path) {
+LocalFile inspect_file(std::string path) {
   struct stat status;
   if (access(path.c_str(), R_OK) != 0 || stat(path.c_str(), &status) != 0)
     throw_open_error(path, errno);
@@ -92,16 +92,16 @@ bool is_glob(const char* name) {
   return strpbrk(name, "*?[") != nullptr && access(name, F_OK) != 0;
 }
 
-std::vector<InputFile> list_input_files(const std::string& pattern) {
+std::vector<LocalFile> list_input_files(const std::string& pattern) {
   if (!is_glob(pattern.c_str())) return {inspect_file(pattern)};
-  std::vector<InputFile> files;
+  std::vector<LocalFile> files;
   run_between_replacements([&] {
     for (std::string& path : list_matches(pattern)) files.push_back(inspect_file(std::move(path)));
   });
   return files;
 }
 
-int open_input_file(const InputFile& file) {
+int open_input_file(const LocalFile& file) {
   // Without O_NONBLOCK, a FIFO that has replaced the file would block.
   const int descriptor = open(file.path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (descriptor < 0) throw_open_error(file.path, errno);

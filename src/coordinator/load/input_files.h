@@ -9,7 +9,7 @@
 
 namespace mpp {
 
-struct InputFile {
+struct LocalFile {
   std::string path;
   // At the time of the listing.
   struct stat status;
@@ -20,9 +20,9 @@ bool is_glob(const char* name);
 
 // Returns the file named `pattern`, or else the matches of that glob in byte order. Throws if there
 // is no match, if one is not a regular file, or if a directory cannot be searched.
-std::vector<InputFile> list_input_files(const std::string& pattern);
+std::vector<LocalFile> list_input_files(const std::string& pattern);
 
 // Returns a descriptor. Throws if the file has been replaced or modified since its listing.
-int open_input_file(const InputFile& file);
+int open_input_file(const LocalFile& file);
 
 }  // namespace mpp
