@@ -286,12 +286,15 @@ void StoreService::handle(const Requester& requester, const CompactStorage& requ
       replies_.send_reply_after_flush(requester, EmptyReply{});
     });
   }
-  compactor_.vacuum_storage(request.schema, [this, requester](std::optional<ErrorInfo> error) {
-    merge_follower_.reset_cursors();
-    // The flush also removes the replaced files.
-    if (!error) return replies_.send_reply_after_flush(requester, EmptyReply{});
-    replies_.send_reply(requester, std::move(*error));
-  });
+  const auto is_follower = std::bind_front(&MergeFollower::is_follower, &merge_follower_);
+  compactor_.vacuum_storage(request.schema, is_follower,
+                            [this, requester](std::optional<ErrorInfo> error) {
+                              merge_follower_.reset_cursors();
+                              // The flush also removes the replaced files.
+                              if (!error)
+                                return replies_.send_reply_after_flush(requester, EmptyReply{});
+                              replies_.send_reply(requester, std::move(*error));
+                            });
 }
 
 void StoreService::handle(const Requester& requester, const GetStorageSizes& request) {

@@ -16,8 +16,9 @@ constexpr auto kPollInterval = std::chrono::seconds(1);
 constexpr auto kRetryInterval = std::chrono::milliseconds(50);
 constexpr int kMaxAttemptCount = 20;
 // Up to this many segments are adopted together. If the outputs of one merge were adopted
-// separately, the remaining rows of its inputs would be rewritten after each.
-constexpr size_t kMaxBatchSegmentCount = 16;
+// separately, the remaining rows of its inputs would be rewritten after each. A follower that has
+// missed two rounds of merges with eight outputs each needs this many.
+constexpr size_t kMaxBatchSegmentCount = 64;
 
 // A lost file can be fetched from another replica, even a stale one, only if that has the same
 // file.
@@ -63,6 +64,13 @@ bool MergeFollower::may_run_large_merges(ShardId shard_id) const {
   if (map->shards.empty()) return true;
   const Shard* shard = map->find_shard(shard_id);
   return shard != nullptr && shard->get_leader_node() == environment_.node_index;
+}
+
+bool MergeFollower::is_follower(ShardId shard_id) const {
+  const std::shared_ptr<const ShardMap> map = environment_.announced_map;
+  const Shard* shard = map->find_shard(shard_id);
+  return shard != nullptr && shard->find_replica(environment_.node_index) != nullptr &&
+         shard->get_leader_node() != environment_.node_index;
 }
 
 void MergeFollower::start_poll() {

@@ -19,6 +19,8 @@ class MergeFollower {
 
   // Returns false if, as far as this node knows, another node leads the shard.
   [[nodiscard]] bool may_run_large_merges(ShardId shard_id) const;
+  // Returns whether the announced map lists this node as a follower of the shard.
+  [[nodiscard]] bool is_follower(ShardId shard_id) const;
   // Call periodically. Does not block.
   void start_poll();
   // Makes the next poll compare all of the leaders' segments. Call after a VACUUM, which may have

@@ -1,12 +1,39 @@
 #include "engine/replication/segment_adoption.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include "engine/store/row_lookup.h"
+#include "engine/replication/row_matcher.h"
 #include "storage/table/compaction.h"
 
 namespace mpp {
 namespace {
+
+bool has_remaining_rows(const MergePlan::Input& input) {
+  return input.dead_positions.cardinality() < input.stored->metadata.row_count;
+}
+
+// Also adds the rows to the input's dead positions. Precondition: `matches` is not empty.
+MergedSegment::Input map_matched_rows(MergePlan::Input& input, std::span<const RowMatch> matches) {
+  const uint32_t first_position = matches.front().position;
+  std::vector<uint32_t> new_positions(matches.back().position - first_position + 1,
+                                      kRemovedPosition);
+  std::vector<uint32_t> positions;
+  positions.reserve(matches.size());
+  for (const RowMatch& match : matches) {
+    new_positions[match.position - first_position] = match.merged_position;
+    positions.push_back(match.position);
+  }
+  input.dead_positions.addMany(positions.size(), positions.data());
+  return {input.segment_id, std::move(new_positions), first_position};
+}
+
+PositionSet list_unmatched_positions(const MergedSegment& output) {
+  PositionSet matched_positions;
+  for (const MergedSegment::Input& input : output.inputs) {
+    for (const uint32_t position : input.new_positions) {
+      if (position != kRemovedPosition) matched_positions.add(position);
+    }
+  }
+  return make_position_range(output.stored->metadata.row_count) - matched_positions;
+}
 
 // A merge whose main outputs are given. Its inputs are reserved for as long as it exists.
 class Adoption {
@@ -25,36 +52,39 @@ class Adoption {
 
   // Returns false if a local segment with rows of `stored` cannot be reserved.
   bool try_add_output(const std::shared_ptr<const StoredSegment>& stored) {
-    const Vector column =
-        flatten_vector(stored->segment->read_column(get_hidden_column(kRowIdColumn)));
-    const std::span<const RowId> row_ids(column.get_values<RowId>(), column.row_count);
-    const RowIdSet row_id_set({row_ids.begin(), row_ids.end()});
-    NodeStore::Lock lock = store_.acquire_lock();
-    const auto matches = probe_row_ids(store_, lock, table_id_, row_id_set, read_identities);
-    for (const auto& match : matches) {
-      if (!try_reserve_input(match.segment_id)) return false;
+    const RowMatcher matcher(*stored);
+    MergedSegment output{stored};
+    uint32_t matched_count = 0;
+    const auto add_input = [&](SegmentId segment_id, const std::vector<RowMatch>& matches) {
+      if (matches.empty()) return;
+      output.inputs.push_back(map_matched_rows(inputs_.at(segment_id), matches));
+      matched_count += matches.size();
+    };
+    // The outputs of one merge have the same inputs, so only the first needs a search of the table.
+    for (const auto& [segment_id, input] : inputs_) {
+      if (has_remaining_rows(input)) add_input(segment_id, matcher.match_rows(*input.stored));
     }
-    lock.unlock();
-    if (matches.empty()) return true;
-
-    absl::flat_hash_map<RowId, uint32_t> unmatched_positions(row_ids.size());
-    for (uint32_t position = 0; position < row_ids.size(); ++position)
-      unmatched_positions[row_ids[position]] = position;
-    MergedSegment& output = outputs_.emplace_back(stored);
-    for (const auto& match : matches) {
-      MergePlan::Input& input = inputs_.at(match.segment_id);
-      const uint32_t first_position = match.matches.front().position;
-      std::vector<uint32_t> new_positions(match.matches.back().position - first_position + 1,
-                                          kRemovedPosition);
-      for (const RowIdentity& row : match.matches) {
-        new_positions[row.position - first_position] = unmatched_positions.at(row.row_id);
-        unmatched_positions.erase(row.row_id);
-        input.dead_positions.add(row.position);
+    if (matched_count < stored->metadata.row_count) {
+      NodeStore::Lock lock = store_.acquire_lock();
+      const auto results = probe_segments(
+          store_, lock, table_id_,
+          [&](const TableSegment& segment) { return matcher.overlaps(segment.stored->metadata); },
+          [&](const ProbeTarget& target) {
+            return inputs_.contains(target.segment_id) ? std::vector<RowMatch>()
+                                                       : matcher.match_rows(*target.stored);
+          },
+          matcher.select_segments(store_.find_table(table_id_)));
+      for (const auto& result : results) {
+        if (!try_reserve_input(result.segment_id)) return false;
       }
-      output.inputs.push_back({match.segment_id, std::move(new_positions), first_position});
+      lock.unlock();
+      for (const auto& result : results) add_input(result.segment_id, result.matches);
     }
+    if (matched_count == 0) return true;
     // A committed row that this replica lacks has been removed by its cleanup.
-    for (const auto& [row_id, position] : unmatched_positions) output.dead_positions.add(position);
+    if (matched_count < stored->metadata.row_count)
+      output.dead_positions = list_unmatched_positions(output);
+    outputs_.push_back(std::move(output));
     return true;
   }
 
@@ -62,9 +92,8 @@ class Adoption {
   bool try_install_outputs(const SegmentBuilder& builder) {
     if (outputs_.empty()) return true;
     for (const auto& [segment_id, input] : inputs_) {
-      const SegmentMetadata& metadata = input.stored->metadata;
-      if (input.dead_positions.cardinality() == metadata.row_count) continue;
-      std::ranges::move(execute_merge({table_id_, metadata.design, {input}}, builder),
+      if (!has_remaining_rows(input)) continue;
+      std::ranges::move(execute_merge({table_id_, input.stored->metadata.design, {input}}, builder),
                         std::back_inserter(outputs_));
     }
     const NodeStore::Lock lock = store_.acquire_lock();
@@ -74,7 +103,6 @@ class Adoption {
 
  private:
   bool try_reserve_input(SegmentId segment_id) MPP_REQUIRES(store_) {
-    if (inputs_.contains(segment_id)) return true;
     TableSegment& segment = store_.find_table(table_id_)->get_segments().at(segment_id);
     if (segment.is_being_merged || segment.versions.get_owner() != kInvalidGxid) return false;
     segment.is_being_merged = true;

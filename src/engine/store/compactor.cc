@@ -95,23 +95,26 @@ void Compactor::adopt_design(const TableSchema& schema) {
   start_maintenance();
 }
 
-void Compactor::vacuum_storage(const TableSchema& schema,
+void Compactor::vacuum_storage(const TableSchema& schema, std::function<bool(ShardId)> is_follower,
                                std::function<void(std::optional<ErrorInfo>)> done) {
   const MergePolicy policy{MergeSize::kLarge, 2, max_merge_bytes_, get_segment_design(schema)};
   ++vacuum_count_;
-  large_merge_thread_.submit(
-      [this, storage_id = schema.storage_id, policy, done = std::move(done)] {
-        const absl::Cleanup finish_vacuum = [this] { --vacuum_count_; };
-        try {
-          clean_up();
-          const std::vector<TableId> table_ids = list_tables({&storage_id, 1});
-          large_merge_runner_.run_loop(
-              table_ids.size(), [&](size_t index) { vacuum_table(table_ids[index], policy); });
-        } catch (...) {
-          return done(describe_current_exception());
-        }
-        done(std::nullopt);
+  large_merge_thread_.submit([this, storage_id = schema.storage_id, policy,
+                              is_follower = std::move(is_follower), done = std::move(done)] {
+    const absl::Cleanup finish_vacuum = [this] { --vacuum_count_; };
+    try {
+      clean_up();
+      const std::vector<TableId> table_ids = list_tables({&storage_id, 1});
+      large_merge_runner_.run_loop(table_ids.size(), [&](size_t index) {
+        MergePolicy table_policy = policy;
+        if (is_follower(table_ids[index].replica.shard_id)) table_policy.size = MergeSize::kSmall;
+        vacuum_table(table_ids[index], table_policy);
       });
+    } catch (...) {
+      return done(describe_current_exception());
+    }
+    done(std::nullopt);
+  });
 }
 
 void Compactor::stop() {

@@ -26,8 +26,9 @@ class Compactor {
   void start_maintenance();
   // Makes the periodic merges sort the storage by schema.order_by.
   void adopt_design(const TableSchema& schema);
-  // Cleans and merges the storage as far as possible, then calls `done`.
-  void vacuum_storage(const TableSchema& schema,
+  // Cleans and merges the storage as far as possible, then calls `done`. A shard for which
+  // `is_follower` holds gets only the small merges, because it adopts its leader's large ones.
+  void vacuum_storage(const TableSchema& schema, std::function<bool(ShardId)> is_follower,
                       std::function<void(std::optional<ErrorInfo>)> done);
   [[nodiscard]] uint64_t get_max_merge_bytes() const { return max_merge_bytes_; }
   // Waits for the running merges. No other starts.

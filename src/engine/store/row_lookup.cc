@@ -1,5 +1,7 @@
 #include "engine/store/row_lookup.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 
 #include "storage/encoding/encoded_column.h"
@@ -20,7 +22,8 @@ bool should_use_row_id_runs(const StoredSegment& stored, size_t row_id_count) {
 }  // namespace
 
 RowIdSet::RowIdSet(std::vector<RowId> row_ids) : row_ids_(std::move(row_ids)) {
-  if (!std::ranges::is_sorted(row_ids_)) std::ranges::sort(row_ids_);
+  if (!std::ranges::is_sorted(row_ids_))
+    hwy::VQSort(row_ids_.data(), row_ids_.size(), hwy::SortAscending());
   row_ids_.erase(std::unique(row_ids_.begin(), row_ids_.end()), row_ids_.end());
 }
 

@@ -15,6 +15,8 @@ class RowIdSet {
 
   [[nodiscard]] size_t get_size() const { return row_ids_.size(); }
   [[nodiscard]] bool contains(RowId row_id) const;
+  // Returns the members within the inclusive bounds.
+  [[nodiscard]] std::span<const RowId> select_range(RowId min_row_id, RowId max_row_id) const;
   // Returns whether a member lies within the segment's range of row ids.
   [[nodiscard]] bool overlaps(const SegmentMetadata& metadata) const;
   // Returns the segments for which overlaps() holds. `table` may be null. Requires the store's
@@ -25,8 +27,6 @@ class RowIdSet {
   [[nodiscard]] std::vector<uint32_t> find_by_origin(const StoredSegment& stored) const;
 
  private:
-  [[nodiscard]] std::span<const RowId> select_range(RowId min_row_id, RowId max_row_id) const;
-
   std::vector<RowId> row_ids_;
 };
 

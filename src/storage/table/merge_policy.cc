@@ -65,7 +65,10 @@ bool has_outdated_order(const Table& table, const TableSegment& segment) {
 bool needs_rewrite(const Table& table, const Candidate& candidate, const MergePolicy& policy) {
   const SegmentMetadata& metadata = candidate.segment->stored->metadata;
   const uint64_t dead_count = metadata.row_count - candidate.row_count;
-  if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
+  if (policy.forced_design) {
+    return (dead_count > 0 || metadata.design != *policy.forced_design) &&
+           (policy.size == MergeSize::kLarge || candidate.row_count <= kMaxSmallMergeRowCount);
+  }
   // The dead rows may hold nearly all bytes. If the leader alone rewrote such a segment, its small
   // output would not be sent to the followers, and they would keep the dead rows.
   return (has_many_dead_rows(*candidate.segment) ||
