@@ -124,13 +124,6 @@ def make_parser() -> argparse.ArgumentParser:
     load = add_command(commands, "load", load_warehouse, LoadOptions, LOAD_OPTIONS)
     load.add_argument("--dialect", choices=DIALECTS, default=DIALECTS[0])
     load.add_argument("--node-generator", help="path of jarrow_generate on the data nodes")
-    load.add_argument(
-        "--node-streams",
-        dest="node_stream_count",
-        type=make_number_parser(1),
-        default=LoadOptions.node_stream_count,
-        help="generators on each data node",
-    )
     derive = commands.add_parser("derive", help=replace_derived_tables.__doc__)
     derive.set_defaults(run=replace_derived_tables)
     derive.add_argument("target")

@@ -21,6 +21,9 @@ from bench.workload import BENCH_DIRECTORY, GENERATOR_PATH
 
 DIALECTS = ["pg_mpp", "postgres", "citus", "cloudberry"]
 FACT_TABLES = ("shipments", "claims")
+# Small parts shorten the tail behind a slow node, and keep the rows nearly in date order.
+PART_ROW_COUNT = 250_000
+MIN_PART_COUNT = 64
 
 
 @dataclass(frozen=True)
@@ -32,7 +35,6 @@ class LoadOptions:
     stream_count: int = 4
     # The generator's path on the data nodes, which then produce the fact tables themselves.
     node_generator: str | None = None
-    node_stream_count: int = 1
     workload: str = "jarrow"
 
 
@@ -98,15 +100,13 @@ def copy_view(options: LoadOptions, table: str, byte_counts: list[int]) -> None:
             copy_file(options.target, table, file, byte_counts, 0)
 
 
-def copy_on_nodes(options: LoadOptions, table: str, generator_path: str, index: int) -> None:
-    stream_count = options.node_stream_count
-    part = f"$(({{node_index}} * {stream_count} + {index})) $(({{node_count}} * {stream_count}))"
-    arguments = f"{table} {options.row_count} {part} {options.seed}"
+def copy_on_nodes(options: LoadOptions, table: str, generator_path: str) -> None:
+    part_count = max(MIN_PART_COUNT, options.row_count // PART_ROW_COUNT)
+    arguments = f"{table} {options.row_count} {{part_index}} {{part_count}} {options.seed}"
+    command = f"{shlex.quote(generator_path)} {arguments}"
     with connect_server(options.target) as connection:
-        statement = sql.SQL("COPY {} FROM PROGRAM {} (FORMAT csv, ON_NODES)")
-        connection.execute(
-            statement.format(sql.Identifier(table), f"{shlex.quote(generator_path)} {arguments}")
-        )
+        statement = sql.SQL("COPY {} FROM PROGRAM {} (FORMAT csv, ON_NODES, PARTS {})")
+        connection.execute(statement.format(sql.Identifier(table), command, part_count))
 
 
 def copy_table(options: LoadOptions, table: str) -> None:
@@ -120,10 +120,7 @@ def copy_table(options: LoadOptions, table: str) -> None:
     if options.workload != "jarrow":
         tasks = [partial(copy_view, options, table, byte_counts)]
     elif options.node_generator and table in FACT_TABLES:
-        tasks = [
-            partial(copy_on_nodes, options, table, options.node_generator, index)
-            for index in range(options.node_stream_count)
-        ]
+        tasks = [partial(copy_on_nodes, options, table, options.node_generator)]
     start_time = time.perf_counter()
 
     def format_progress() -> str:

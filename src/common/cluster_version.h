@@ -32,6 +32,8 @@ inline constexpr uint32_t kOriginStampVersion = 7;
 inline constexpr uint32_t kFurtherNodesVersion = 7;
 // From this version on, a coordinator reports which run of its standby it has accepted.
 inline constexpr uint32_t kAcceptedStandbyVersion = 7;
+// CopyScanOperator::reads_parts.
+inline constexpr uint32_t kInputPartVersion = 8;
 
 // Throws Error if `source`, which was written under `stored_version`, is too new for `versions`.
 inline void check_stored_version(std::string_view source, uint32_t stored_version,

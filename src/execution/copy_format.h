@@ -78,6 +78,12 @@ struct CopySource {
   std::optional<InputFile> listed_file;
 };
 
+// Session to data node: an input that any node can open, and that only this node will read.
+struct InputPart {
+  uint32_t index = 0;
+  CopySource source;
+};
+
 // Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.
 struct CopyChunk {
   std::string bytes;
@@ -117,6 +123,10 @@ struct ChunkReport {
   uint64_t export_id = 0;
   // A row group has one report for each batch, and a last one without lines.
   bool is_continued = false;
+  // The InputPart that the node has read; `source_index` is then unused.
+  std::optional<uint32_t> part_index;
+  // The report has no lines and the part's last sequence. It requests another part.
+  bool ends_part = false;
 };
 
 // Session to data node, for every chunk with converted lines, if the scan has default_columns.

@@ -417,6 +417,8 @@ struct CopyScanOperator {
   // By node index. Empty if the session sends the chunks.
   std::vector<CopySource> sources;
   uint32_t chunk_bytes = 0;
+  // Instead of chunks, the session sends InputParts, which the node reads itself.
+  bool reads_parts = false;
 };
 
 // Data nodes only; never in the optimizer's input. Locks and marks the row versions that its input

@@ -254,9 +254,11 @@ bool may_have_byte_order_mark(CopyFromState state) {
 }
 
 std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format,
-                                   std::vector<CopySource> sources, uint32_t chunk_bytes,
+                                   const NodeInputs& node_inputs, uint32_t chunk_bytes,
                                    std::optional<uint32_t> parser_count) {
-  const bool reads_on_nodes = !sources.empty();
+  const bool reads_on_nodes = !node_inputs.sources.empty();
+  std::vector<CopySource> sources;
+  if (!node_inputs.are_parts) sources = node_inputs.sources;
   const std::vector<NodeIndex> source_nodes = list_source_nodes(sources);
   // A byte of a multibyte character can look like a backslash or a quote in these encodings.
   if (PG_ENCODING_IS_CLIENT_ONLY(get_input_encoding(state))) {
@@ -267,8 +269,10 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format
                 "", "Convert the input to UTF8, for example with a PROGRAM that runs iconv.");
   }
   QueryPlan plan;
-  CopyScanOperator scan{
-      .format = format, .sources = std::move(sources), .chunk_bytes = chunk_bytes};
+  CopyScanOperator scan{.format = format,
+                        .sources = std::move(sources),
+                        .chunk_bytes = chunk_bytes,
+                        .reads_parts = node_inputs.are_parts};
   if (get_cluster_version() < 7 && !restrict_to_version_6(scan.format.target_columns)) {
     if (!reads_on_nodes) return std::nullopt;
     throw Error(sqlstate::kFeatureNotSupported,
@@ -295,7 +299,7 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format
   add_columns(input.output_columns, scan.default_columns);
   input.operation = std::move(scan);
   const std::vector<NodeIndex> parsers =
-      reads_on_nodes
+      !source_nodes.empty()
           ? source_nodes
           : std::vector{parser_count ? add_node_group(plan, {.node_count = *parser_count})
                                      : kShardNodes};

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "coordinator/load/copy_input.h"
+#include "coordinator/load/source_nodes.h"
 #include "execution/plan.h"
 
 namespace mpp {
@@ -15,10 +16,10 @@ bool may_have_byte_order_mark(CopyFromState state);
 CopyFormat describe_copy_format(CopyFromState state, FileFormat file_format);
 
 // Returns a plan whose leaf is a CopyScanOperator, or nullopt if PostgreSQL must parse every line.
-// A statement with `sources` always has a plan, since only the nodes can read them. `parser_count`
-// limits the number of nodes that parse the session's input.
+// A statement with `node_inputs` always has a plan, since only the nodes can read them.
+// `parser_count` limits the number of nodes that parse the session's input.
 std::optional<QueryPlan> plan_copy(CopyFromState state, const CopyFormat& format,
-                                   std::vector<CopySource> sources, uint32_t chunk_bytes,
+                                   const NodeInputs& node_inputs, uint32_t chunk_bytes,
                                    std::optional<uint32_t> parser_count);
 
 }  // namespace mpp

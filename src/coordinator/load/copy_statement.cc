@@ -46,6 +46,7 @@ namespace {
 
 constexpr std::string_view kNodesOptionName = "on_nodes";
 constexpr std::string_view kInputCountOptionName = "input_count";
+constexpr std::string_view kPartsOptionName = "parts";
 
 int chunk_bytes;
 
@@ -56,11 +57,11 @@ CopyFeeder* current_feeder;
 // Supplies the bytes that PostgreSQL parses.
 class CopyFeeder {
  public:
-  // `sources` is empty and `files` is null if PostgreSQL has opened the input.
-  CopyFeeder(CopyFromState state, CopyFormat format, std::vector<CopySource> sources,
-             FileInput* files)
-      : state_(state), format_(std::move(format)), sources_(std::move(sources)), files_(files) {
-    if (sources_.empty()) input_.emplace(state, read_for_postgres, files, format_.file_format);
+  // `node_inputs` is empty and `files` is null if PostgreSQL has opened the input.
+  CopyFeeder(CopyFromState state, CopyFormat format, NodeInputs& node_inputs, FileInput* files)
+      : state_(state), format_(std::move(format)), node_inputs_(node_inputs), files_(files) {
+    if (node_inputs.sources.empty())
+      input_.emplace(state, read_for_postgres, files, format_.file_format);
     state->data_source_cb = read_for_postgres;
   }
 
@@ -104,9 +105,9 @@ class CopyFeeder {
 
  private:
   void locate_row(RejectedRow& row) const {
-    row.file = files_ != nullptr  ? files_->locate_line(row.line_number)
-               : sources_.empty() ? state_->filename
-                                  : sources_[parallel_copy_->get_current_source()].text.c_str();
+    row.file = files_ != nullptr ? files_->locate_line(row.line_number)
+               : input_ ? state_->filename
+                        : node_inputs_.sources[parallel_copy_->get_current_source()].text.c_str();
   }
 
   static void describe_source(void* argument) {
@@ -120,10 +121,9 @@ class CopyFeeder {
       }
     }
     const auto& copy = feeder->parallel_copy_;
-    if (!copy || copy->get_current_source() == kCoordinatorIndex || feeder->state_->relname_only)
+    if (!copy || copy->get_current_source() == kSessionInputIndex || feeder->state_->relname_only)
       return;
-    errcontext("input of data node \"%s\"",
-               get_data_nodes()[copy->get_current_source()].name.c_str());
+    errcontext("%s", feeder->node_inputs_.describe_source(copy->get_current_source()).c_str());
   }
 
   // Returns the size below which the session parses an input itself. A plan costs messages to all
@@ -156,9 +156,9 @@ class CopyFeeder {
       const std::optional<uint32_t> parser_count =
           is_parquet ? std::nullopt : choose_parser_count();
       if (std::optional<QueryPlan> plan =
-              plan_copy(state_, format_, sources_, chunk_bytes, parser_count)) {
+              plan_copy(state_, format_, node_inputs_, chunk_bytes, parser_count)) {
         parallel_copy_.emplace(state_, std::move(*plan), input_ ? &*input_ : nullptr,
-                               std::exchange(bytes_, {}), files_);
+                               std::exchange(bytes_, {}), files_, node_inputs_);
         return;
       }
     }
@@ -187,7 +187,7 @@ class CopyFeeder {
 
   CopyFromState state_;
   const CopyFormat format_;
-  std::vector<CopySource> sources_;
+  NodeInputs& node_inputs_;
   FileInput* files_;
   std::optional<CopyInput> input_;
   std::optional<ParallelCopy> parallel_copy_;
@@ -200,6 +200,7 @@ class CopyFeeder {
 struct NodeOptions {
   bool is_on_nodes = false;
   std::optional<int> input_count;
+  std::optional<int> part_count;
 };
 
 // C-style code, as are the functions below. Returns the other options.
@@ -208,16 +209,20 @@ List* extract_node_options(const CopyStmt& statement, NodeOptions& node_options)
   foreach_node(DefElem, option, statement.options) {
     if (option->defname == kNodesOptionName) {
       node_options.is_on_nodes = defGetBoolean(option);
-    } else if (option->defname == kInputCountOptionName) {
-      if (node_options.input_count) errorConflictingDefElem(option, nullptr);
-      node_options.input_count = defGetInt32(option);
+    } else if (option->defname == kInputCountOptionName || option->defname == kPartsOptionName) {
+      if (node_options.input_count || node_options.part_count)
+        errorConflictingDefElem(option, nullptr);
+      (option->defname == kPartsOptionName ? node_options.part_count : node_options.input_count) =
+          defGetInt32(option);
     } else {
       other_options = lappend(other_options, option);
     }
   }
-  if (node_options.input_count && !(node_options.is_on_nodes && statement.is_from)) {
+  if ((node_options.input_count || node_options.part_count) &&
+      !(node_options.is_on_nodes && statement.is_from)) {
     ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
-            errmsg("INPUT_COUNT requires COPY FROM with ON_NODES"));
+            errmsg("%s requires COPY FROM with ON_NODES",
+                   node_options.part_count ? "PARTS" : "INPUT_COUNT"));
   }
   return other_options;
 }
@@ -315,10 +320,15 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
     set_config_option("array_nulls", "on", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0,
                       false);
   const uint64_t row_count = call_cpp([&] {
-    std::vector<CopySource> sources;
-    if (reads_on_nodes)
-      sources =
+    NodeInputs node_inputs;
+    if (node_options.part_count) {
+      node_inputs =
+          list_import_parts(statement.filename, statement.is_program, *node_options.part_count);
+    } else if (reads_on_nodes) {
+      node_inputs =
           assign_import_sources(statement.filename, statement.is_program, node_options.input_count);
+    }
+    std::vector<CopySource>& sources = node_inputs.sources;
     for (CopySource& source : sources)
       source.encoding.compression = file_options.get_compression(source.text);
     lock_source_files(sources, ShareLock);
@@ -326,7 +336,7 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
     std::unique_ptr<FileInput> files;
     if (file_options.needs_file_input)
       files = std::make_unique<FileInput>(state, statement.filename, format, file_options);
-    const uint64_t copied_row_count = CopyFeeder(state, format, sources, files.get())
+    const uint64_t copied_row_count = CopyFeeder(state, format, node_inputs, files.get())
                                           .run_copy(reject_table ? &*reject_table : nullptr);
     unlock_source_files(sources, ShareLock);
     return copied_row_count;

@@ -34,8 +34,8 @@ EolType get_postgres_line_end(LineEnd line_end) {
 }  // namespace
 
 ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input,
-                           std::string prefix, FileInput* files)
-    : state_(state), input_(input) {
+                           std::string prefix, FileInput* files, NodeInputs& node_inputs)
+    : state_(state), input_(input), node_inputs_(node_inputs) {
   const PlanNode& leaf = find_leaf(plan.root);
   const uint32_t scan_id = leaf.id;
   const auto& scan = std::get<CopyScanOperator>(leaf.operation);
@@ -52,10 +52,12 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   const QueryId query_id = load_->get_query_id();
   const std::vector<Address> nodes = get_node_addresses(load_->get_leaf_nodes());
   reports_ = get_session_streams().open_receiver({query_id, scan_id}, nodes, [] {});
-  if (input != nullptr) {
+  if (input != nullptr || node_inputs.are_parts) {
     chunks_ =
         get_session_streams().open_sender({query_id, get_chunk_stream_id(scan_id)}, nodes, [] {});
   }
+  if (node_inputs.are_parts)
+    parts_.emplace(node_inputs.sources, load_->get_leaf_nodes(), std::move(chunks_));
   if (defaults_) {
     defaults_stream_ = get_session_streams().open_sender(
         {query_id, get_defaults_stream_id(scan_id)}, nodes, [] {});
@@ -81,7 +83,8 @@ std::string ParallelCopy::fetch_deferred_lines() {
       check_for_interrupts();
     } else if (!reports_) {
       finish_plan();
-    } else if (!send_defaults() && !receive_report() && !load_->make_progress() && !send_chunk()) {
+    } else if (!(parts_ && parts_->send_parts()) && !send_defaults() && !receive_report() &&
+               !load_->make_progress() && !send_chunk()) {
       wait_for_messages();
     }
   }
@@ -127,7 +130,7 @@ bool ParallelCopy::send_defaults() {
 }
 
 bool ParallelCopy::send_chunk() {
-  if (!chunks_ || sent_chunk_count_ - positions_[kCoordinatorIndex].next_sequence >=
+  if (!chunks_ || sent_chunk_count_ - positions_[kSessionInputIndex].next_sequence >=
                       get_max_pending_chunk_count()) {
     return false;
   }
@@ -163,7 +166,8 @@ bool ParallelCopy::receive_report() {
   if (result != ReceiveResult::kPayload) return result == ReceiveResult::kFinished;
   auto report = deserialize<ChunkReport>(payload);
   check_same_export(report);
-  reporting_source_ = report.source_index;
+  if (report.ends_part) parts_->complete_part(report.parser_index);
+  reporting_source_ = get_input_index(report);
   positions_[reporting_source_].early_reports.emplace(
       report.sequence, pending_reports_.add_report(std::move(payload)));
   return true;
@@ -181,11 +185,11 @@ bool ParallelCopy::accept_next_report() {
 
 void ParallelCopy::check_same_export(const ChunkReport& report) {
   if (report.export_id == 0) return;
-  if (!first_stamp_) first_stamp_.emplace(report.export_id, report.source_index);
+  if (!first_stamp_) first_stamp_.emplace(report.export_id, get_input_index(report));
   if (first_stamp_->first == report.export_id) return;
   throw Error(sqlstate::kObjectNotInPrerequisiteState,
               fmt::format("the files with the indexes {} and {} are from different exports",
-                          first_stamp_->second, report.source_index),
+                          first_stamp_->second, get_input_index(report)),
               "A node that was drained or removed keeps its file of an earlier export.",
               "Empty the outdated file. To load such files together, run touch on them.");
 }
@@ -203,7 +207,7 @@ void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
     queue_rows(lines.preceding_row_count);
     lines.line_index += position.line_count;
     input_parts_.emplace_back(
-        PostgresLines{report.source_index, report.line_end, std::move(lines)});
+        PostgresLines{get_input_index(report), report.line_end, std::move(lines)});
   }
   queue_rows(report.row_count);
   if (!report.is_continued) ++position.next_sequence;
@@ -233,8 +237,8 @@ bool ParallelCopy::is_repeated_header(const PostgresLines& entry) {
   }
   if (state_->opts.header_line == COPY_HEADER_MATCH && header != *header_) {
     throw_error(sqlstate::kBadCopyFileFormat,
-                "the header line on data node \"{}\" differs from that on another node",
-                get_data_nodes()[entry.source_index].name);
+                "the header line of the {} differs from that of another input",
+                node_inputs_.describe_source(entry.source_index));
   }
   return true;
 }
@@ -242,7 +246,8 @@ bool ParallelCopy::is_repeated_header(const PostgresLines& entry) {
 void ParallelCopy::finish_plan() {
   const uint64_t row_count = load_->finish();
   if (row_count != reported_row_count_ ||
-      positions_[kCoordinatorIndex].next_sequence != sent_chunk_count_) {
+      positions_[kSessionInputIndex].next_sequence != sent_chunk_count_ ||
+      (parts_ && !parts_->is_complete())) {
     throw_error(sqlstate::kInternalError, "the data nodes wrote {} rows, but reported {}",
                 row_count, reported_row_count_);
   }

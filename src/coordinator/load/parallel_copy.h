@@ -11,7 +11,10 @@
 #include "coordinator/load/copy_input.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/file_input.h"
+#include "coordinator/load/part_queue.h"
 #include "coordinator/load/pending_reports.h"
+#include "coordinator/load/source_nodes.h"
+#include "execution/load/node_sources.h"
 
 namespace mpp {
 
@@ -19,10 +22,10 @@ namespace mpp {
 // order of each input. Methods throw Error or PostgresError.
 class ParallelCopy {
  public:
-  // `input` is null if the nodes read the sources. `prefix` has the bytes already read from it.
+  // `input` is null if the nodes read `node_inputs`. `prefix` has the bytes already read from it.
   // Parquet is read from `files` instead.
   ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input, std::string prefix,
-               FileInput* files);
+               FileInput* files, NodeInputs& node_inputs);
 
   // Returns the next lines for PostgreSQL, and sets PostgreSQL's line number to that of the first.
   // Returns an empty string after the last, when the nodes have written all other lines.
@@ -30,8 +33,8 @@ class ParallelCopy {
   // The rows that the nodes wrote; nullopt until the plan has finished.
   [[nodiscard]] std::optional<uint64_t> get_row_count() const { return final_row_count_; }
   [[nodiscard]] uint64_t get_byte_count() const { return reported_byte_count_; }
-  // The node whose input PostgreSQL is parsing, or kCoordinatorIndex.
-  [[nodiscard]] NodeIndex get_current_source() const { return current_source_; }
+  // The index of the source whose lines PostgreSQL is parsing, or kSessionInputIndex.
+  [[nodiscard]] uint32_t get_current_source() const { return current_source_; }
 
  private:
   struct InputPosition {
@@ -41,7 +44,7 @@ class ParallelCopy {
     std::multimap<uint64_t, PendingReports::Entry> early_reports;
   };
   struct PostgresLines {
-    NodeIndex source_index;
+    uint32_t source_index;
     LineEnd line_end;
     // Its line_index is within the whole input.
     DeferredLines lines;
@@ -67,6 +70,7 @@ class ParallelCopy {
 
   CopyFromState state_;
   CopyInput* input_;
+  const NodeInputs& node_inputs_;
   // Null unless the session reads Parquet.
   FileInput* parquet_files_ = nullptr;
   bool may_pack_ = false;
@@ -75,15 +79,16 @@ class ParallelCopy {
   // Each is reset at its end.
   std::unique_ptr<StreamSender> chunks_;
   std::unique_ptr<StreamReceiver> reports_;
+  std::optional<PartQueue> parts_;
   // Read, but not yet accepted by a stream.
   std::optional<std::string> pending_payload_;
   uint64_t sent_chunk_count_ = 0;
   size_t next_parser_position_ = 0;
 
-  std::map<NodeIndex, InputPosition> positions_;
+  std::map<uint32_t, InputPosition> positions_;
   PendingReports pending_reports_;
   // The input of the last received report.
-  NodeIndex reporting_source_ = kCoordinatorIndex;
+  uint32_t reporting_source_ = kSessionInputIndex;
   // In input order, which is therefore also the order of the sequence values.
   std::deque<std::variant<PostgresLines, NodeRows>> input_parts_;
   std::optional<CopyDefaults> defaults_;
@@ -93,8 +98,8 @@ class ParallelCopy {
   std::deque<std::pair<size_t, std::string>> pending_defaults_;
   std::optional<std::string> header_;
   // The export id and the source index of the first report that has such an id.
-  std::optional<std::pair<uint64_t, NodeIndex>> first_stamp_;
-  NodeIndex current_source_ = kCoordinatorIndex;
+  std::optional<std::pair<uint64_t, uint32_t>> first_stamp_;
+  uint32_t current_source_ = kSessionInputIndex;
   bool is_postgres_input_closed_ = false;
   // The last lines that PostgreSQL has received end with a bare carriage return.
   bool has_final_carriage_return_ = false;

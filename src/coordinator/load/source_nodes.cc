@@ -1,13 +1,16 @@
 #include "coordinator/load/source_nodes.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <set>
 
+#include "common/cluster_version.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/vote_collector.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/load/program_outputs.h"
@@ -25,6 +28,10 @@ namespace {
 
 constexpr std::string_view kNodeCountPlaceholder = "{node_count}";
 constexpr std::string_view kExportIdPlaceholder = "{export_id}";
+constexpr std::string_view kPartIndexPlaceholder = "{part_index}";
+constexpr std::string_view kPartCountPlaceholder = "{part_count}";
+// The session keeps about 300 bytes for each part.
+constexpr int kMaxPartCount = 1'000'000;
 
 void check_source_node(NodeIndex node_index) {
   try {
@@ -82,7 +89,9 @@ std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
   if (text.find(kNodeIndexPlaceholder) == text.npos) {
     throw Error(sqlstate::kInvalidParameterValue,
                 "COPY with ON_NODES needs {node_index} in its file name or command", "",
-                "Every data node has its own file or program, named by its index.");
+                absl::StrContains(text, kPartIndexPlaceholder)
+                    ? "An import with {part_index} needs the option PARTS."
+                    : "Every data node has its own file or program, named by its index.");
   }
   // Until the map is published, the node list is the configured one.
   get_shard_map();
@@ -107,8 +116,46 @@ std::vector<CopySource> assign_sources(std::string_view text, bool is_program) {
 
 }  // namespace
 
-std::vector<CopySource> assign_import_sources(std::string_view text, bool is_program,
-                                              std::optional<int> input_count) {
+std::string NodeInputs::describe_source(uint32_t index) const {
+  if (!are_parts) return fmt::format("input of data node \"{}\"", get_data_nodes()[index].name);
+  return fmt::format("part \"{}\" on data node \"{}\"", sources[index].text,
+                     sources[index].node_name);
+}
+
+NodeInputs list_import_parts(std::string_view text, bool is_program, int part_count) {
+  if (part_count < 1 || part_count > kMaxPartCount) {
+    throw_error(sqlstate::kInvalidParameterValue, "PARTS must be between 1 and {}, but is {}",
+                kMaxPartCount, part_count);
+  }
+  if (!absl::StrContains(text, kPartIndexPlaceholder) ||
+      absl::StrContains(text, kNodeIndexPlaceholder) ||
+      absl::StrContains(text, kNodeCountPlaceholder)) {
+    throw Error(sqlstate::kInvalidParameterValue,
+                "COPY with PARTS needs {part_index} in its file name or command, and neither "
+                "{node_index} nor {node_count}",
+                "Any data node may read any part.");
+  }
+  get_shard_map();
+  if (get_cluster_version() < kInputPartVersion) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                fmt::format("COPY with PARTS needs cluster version {}", kInputPartVersion), "",
+                "Upgrade all servers.");
+  }
+  wait_for_short_partitions();
+  const std::string pattern =
+      absl::StrReplaceAll(text, {{kPartCountPlaceholder, std::to_string(part_count)}});
+  NodeInputs inputs{.are_parts = true};
+  for (int index = 0; index < part_count; ++index) {
+    inputs.sources.push_back(
+        {.text = absl::StrReplaceAll(pattern, {{kPartIndexPlaceholder, std::to_string(index)}}),
+         .is_program = is_program,
+         .source_count = static_cast<uint32_t>(part_count)});
+  }
+  return inputs;
+}
+
+NodeInputs assign_import_sources(std::string_view text, bool is_program,
+                                 std::optional<int> input_count) {
   wait_for_short_partitions();
   std::vector<CopySource> sources = assign_sources(text, is_program);
   if (input_count && *input_count != std::ssize(sources)) {
@@ -118,10 +165,10 @@ std::vector<CopySource> assign_import_sources(std::string_view text, bool is_pro
         "COPY with ON_NODES reads one input for each node.", "Load each input without ON_NODES.");
   }
   if (input_count || text.find(kNodeCountPlaceholder) != text.npos || !may_cluster_have_shrunk())
-    return sources;
+    return {std::move(sources)};
   if (is_program) throw make_input_count_error("a program", sources.size());
   for (CopySource& source : sources) source.requires_stamp = true;
-  return sources;
+  return {std::move(sources)};
 }
 
 std::vector<CopySource> assign_export_targets(std::string_view text, bool is_program,

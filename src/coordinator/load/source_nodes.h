@@ -18,12 +18,26 @@ extern "C" {
 
 namespace mpp {
 
+// The inputs that the data nodes open.
+struct NodeInputs {
+  // Empty if the session reads the input.
+  std::vector<CopySource> sources;
+  // Any node can open each source. Otherwise they are by node index.
+  bool are_parts = false;
+
+  // Returns a phrase for an error message.
+  [[nodiscard]] std::string describe_source(uint32_t index) const;
+};
+
+// Returns the inputs for the option PARTS, with the placeholders in `text` replaced. Throws Error.
+NodeInputs list_import_parts(std::string_view text, bool is_program, int part_count);
+
 // These return one source for each node of the current layout, with the placeholders in `text`
 // replaced. They throw Error if a node that is not drained is down.
 //
 // Also throws if the import could omit an input. `input_count` is the option INPUT_COUNT.
-std::vector<CopySource> assign_import_sources(std::string_view text, bool is_program,
-                                              std::optional<int> input_count);
+NodeInputs assign_import_sources(std::string_view text, bool is_program,
+                                 std::optional<int> input_count);
 // Also throws if a program could replace the output of another export unnoticed.
 std::vector<CopySource> assign_export_targets(std::string_view text, bool is_program,
                                               std::string_view export_id);

@@ -6,8 +6,8 @@
 #include "execution/load/arrow_loader.h"
 #include "execution/load/copy_parser.h"
 #include "execution/load/load_operators.h"
-#include "execution/load/node_input.h"
 #include "execution/load/node_sources.h"
+#include "execution/load/scan_inputs.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {
@@ -66,6 +66,12 @@ class DefaultsReceiver {
   std::map<uint64_t, ParsedChunk> chunks_ ABSL_GUARDED_BY(mutex_);
 };
 
+std::unique_ptr<StreamReceiver> open_chunk_stream(const SliceContext& slice, const PlanNode& node) {
+  const QueryEnvironment& environment = slice.query.environment;
+  return environment.streams->open_receiver({environment.query_id, get_chunk_stream_id(node.id)},
+                                            {get_session_address(slice)}, slice.wake);
+}
+
 class ChunkSource final : public Source {
  public:
   ChunkSource(const SliceContext& slice, const PlanNode& node)
@@ -74,19 +80,11 @@ class ChunkSource final : public Source {
         budget_(*slice.query.environment.memory_budget),
         wake_(slice.wake),
         reports_(open_report_stream(slice, node)),
-        node_index_(slice.query.environment.node_index) {
-    const QueryEnvironment& environment = slice.query.environment;
+        node_index_(slice.query.environment.node_index),
+        inputs_(scan_, node_index_,
+                scan_.sources.empty() ? open_chunk_stream(slice, node) : nullptr, budget_,
+                evaluation_.max_value_bytes, slice.wake) {
     if (!scan_.default_columns.empty()) defaults_.emplace(slice, node);
-    if (scan_.sources.empty()) {
-      session_input_ =
-          environment.streams->open_receiver({environment.query_id, get_chunk_stream_id(node.id)},
-                                             {get_session_address(slice)}, slice.wake);
-    } else {
-      for (const NodeIndex index : list_sources_of_node(scan_.sources, node_index_)) {
-        node_inputs_.try_emplace(index, scan_, scan_.sources.at(index), budget_,
-                                 evaluation_.max_value_bytes, slice.wake);
-      }
-    }
   }
 
   [[nodiscard]] size_t get_max_reader_count() const override { return SIZE_MAX; }
@@ -108,7 +106,7 @@ class ChunkSource final : public Source {
         // A reader that finishes its row group wakes the others.
         if (source_.row_group_count_ > 0 && source_.budget_.is_exceeded())
           return ReadResult::kBlocked;
-        const ReceiveResult result = source_.receive_chunk(chunk_, source_index_);
+        const ReceiveResult result = source_.inputs_.receive_chunk(chunk_, origin_);
         if (result == ReceiveResult::kFinished && incomplete_count == 0)
           return ReadResult::kFinished;
         if (result != ReceiveResult::kPayload) return ReadResult::kBlocked;
@@ -116,7 +114,9 @@ class ChunkSource final : public Source {
       const uint64_t export_id = chunk_.export_id;
       ParsedChunk parsed = parse_next_part();
       parsed.report.export_id = export_id;
-      parsed.report.source_index = source_index_;
+      parsed.report.source_index = origin_.source_index;
+      parsed.report.part_index = origin_.part_index;
+      parsed.report.ends_part = origin_.ends_part;
       parsed.report.parser_index = source_.node_index_;
       report_ = serialize(parsed.report);
       batch = {};
@@ -164,30 +164,11 @@ class ChunkSource final : public Source {
     ChunkSource& source_;
     std::optional<std::string> report_;
     CopyChunk chunk_;
-    NodeIndex source_index_ = kCoordinatorIndex;
+    ChunkOrigin origin_;
     // Null unless `chunk_` is a row group with further batches.
     std::unique_ptr<ParquetFile> file_;
     std::unique_ptr<RowGroupReader> row_group_;
   };
-
-  ReceiveResult receive_chunk(CopyChunk& chunk, NodeIndex& source_index) {
-    if (!session_input_) return receive_node_chunk(chunk, source_index);
-    std::string payload;
-    const ReceiveResult result = session_input_->receive(payload);
-    if (result == ReceiveResult::kPayload) chunk = decode_chunk(std::move(payload));
-    return result;
-  }
-
-  ReceiveResult receive_node_chunk(CopyChunk& chunk, NodeIndex& source_index) {
-    bool is_blocked = false;
-    for (auto& [index, input] : node_inputs_) {
-      source_index = index;
-      const ReceiveResult result = input.receive_chunk(chunk);
-      if (result == ReceiveResult::kPayload) return result;
-      is_blocked |= result == ReceiveResult::kBlocked;
-    }
-    return is_blocked ? ReceiveResult::kBlocked : ReceiveResult::kFinished;
-  }
 
   const CopyScanOperator& scan_;
   const EvaluationContext& evaluation_;
@@ -198,9 +179,7 @@ class ChunkSource final : public Source {
   const std::unique_ptr<StreamSender> reports_;
   const NodeIndex node_index_;
   std::optional<DefaultsReceiver> defaults_;
-  std::unique_ptr<StreamReceiver> session_input_;
-  // By source index.
-  std::map<NodeIndex, NodeInput> node_inputs_;
+  ScanInputs inputs_;
 };
 
 std::vector<ColumnId> list_columns(const CopyScanOperator& scan) {

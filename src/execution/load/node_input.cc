@@ -23,10 +23,10 @@ class ExternalInput final : public InputStream {
 
 }  // namespace
 
-NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, MemoryBudget& budget,
+NodeInput::NodeInput(const CopyScanOperator& scan, CopySource source, MemoryBudget& budget,
                      size_t max_field_bytes, WakeCallback wake)
     : scan_(scan),
-      source_(source),
+      source_(std::move(source)),
       budget_(budget),
       max_field_bytes_(max_field_bytes),
       wake_(std::move(wake)) {
@@ -100,7 +100,11 @@ void NodeInput::queue_chunks(uint64_t export_id,
 ReceiveResult NodeInput::receive_chunk(CopyChunk& chunk) {
   const MutexLock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
-  if (chunks_.empty()) return is_finished_ ? ReceiveResult::kFinished : ReceiveResult::kBlocked;
+  if (chunks_.empty()) {
+    chunk = {.sequence = received_count_};
+    return is_finished_ ? ReceiveResult::kFinished : ReceiveResult::kBlocked;
+  }
+  ++received_count_;
   chunk = std::move(chunks_.front());
   chunks_.pop_front();
   if (chunks_.size() <= kMaxQueuedChunkCount / 2) has_room_.notify_one();

@@ -19,11 +19,12 @@ namespace mpp {
 class NodeInput {
  public:
   // `wake` is called when receive_chunk() may have a new result.
-  NodeInput(const CopyScanOperator& scan, const CopySource& source, MemoryBudget& budget,
+  NodeInput(const CopyScanOperator& scan, CopySource source, MemoryBudget& budget,
             size_t max_field_bytes, WakeCallback wake);
   ~NodeInput();
 
   // Throws Error if the input cannot be read or the program fails.
+  // With kFinished, `chunk` is empty and has the sequence after the last.
   ReceiveResult receive_chunk(CopyChunk& chunk);
 
  private:
@@ -31,7 +32,7 @@ class NodeInput {
   void queue_chunks(uint64_t export_id, absl::FunctionRef<std::optional<CopyChunk>()> read_chunk);
 
   const CopyScanOperator& scan_;
-  const CopySource& source_;
+  const CopySource source_;
   MemoryBudget& budget_;
   const size_t max_field_bytes_;
   const WakeCallback wake_;
@@ -39,6 +40,7 @@ class NodeInput {
   std::condition_variable has_room_;
   std::deque<CopyChunk> chunks_ ABSL_GUARDED_BY(mutex_);
   std::exception_ptr error_ ABSL_GUARDED_BY(mutex_);
+  uint64_t received_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_finished_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;

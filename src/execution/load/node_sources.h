@@ -21,8 +21,18 @@ inline std::vector<NodeIndex> list_sources_of_node(std::span<const CopySource> s
   return indexes;
 }
 
+// The input index of the chunks that the session sends.
+inline constexpr uint32_t kSessionInputIndex = UINT32_MAX;
+
+// Returns the index of the report's part or source, or kSessionInputIndex.
+inline uint32_t get_input_index(const ChunkReport& report) {
+  return report.part_index.value_or(report.source_index == kCoordinatorIndex ? kSessionInputIndex
+                                                                             : report.source_index);
+}
+
 // The value of ChunkDefaults::sequence, which is unique among the chunks of all sources.
 inline uint64_t get_chunk_key(const ChunkReport& report) {
+  if (report.part_index) return uint64_t{*report.part_index} << 40 | report.sequence;
   return uint64_t{report.source_index} << 48 | report.sequence;
 }
 
