@@ -55,6 +55,49 @@ def test_unreached_remote_error_loses_no_write(connection, remote):
     assert remote.execute("SELECT count(*) FROM archive").fetchone() == (50,)
 
 
+def get_plan(connection, query, options="COSTS OFF"):
+    return str(connection.execute(f"EXPLAIN ({options}) {query}").fetchall())
+
+
+def test_small_foreign_table_is_joined_on_the_nodes(connection, remote):
+    remote.execute("CREATE TABLE tiers AS SELECT n AS id, n % 2 tier FROM generate_series(1, 40) n")
+    import_tables(connection)
+    query = "SELECT tier, sum(amount) FROM orders JOIN tiers USING (id) GROUP BY 1 ORDER BY 1"
+    for options in ("COSTS OFF", "ANALYZE"):
+        plan = get_plan(connection, query, options)
+        assert "Foreign Scan" in plan
+        assert "Fallback Reason" not in plan
+    with connection.transaction():
+        connection.execute("UPDATE tiers SET tier = 2 WHERE id > 30")
+        assert connection.execute(query).fetchall() == [(0, 150), (1, 150), (2, 100)]
+        connection.execute(f"DECLARE totals CURSOR FOR {query}")
+        assert connection.execute("FETCH totals").fetchall() == [(0, 150)]
+        connection.execute("SET LOCAL mpp.bulk_modification_rows = 0")
+        statement = "DELETE FROM orders USING tiers WHERE orders.id = tiers.id AND tier = 2"
+        assert connection.execute(statement).rowcount == 10
+        assert connection.execute("FETCH totals").fetchall() == [(1, 150)]
+    assert remote.execute("SELECT max(tier) FROM tiers").fetchone() == (2,)
+
+
+def test_hidden_error_above_a_foreign_table_loses_no_write(connection, remote):
+    remote.execute("CREATE TABLE rates AS SELECT generate_series(0, 50) AS id")
+    import_tables(connection)
+    with connection.transaction():
+        connection.execute("INSERT INTO rates VALUES (51)")
+        query = """SELECT count(*) FROM orders WHERE amount > 0
+            OR EXISTS (SELECT FROM rates WHERE 100 / (rates.id + orders.amount - 10) = 7)"""
+        assert connection.execute(query).fetchone() == (100,)
+        connection.execute("INSERT INTO rates VALUES (52)")
+    assert remote.execute("SELECT count(*) FROM rates").fetchone() == (53,)
+
+
+def test_underestimated_foreign_table_is_joined_by_postgres(connection, remote):
+    remote.execute("CREATE VIEW numbers AS SELECT generate_series(1, 100001) AS id")
+    import_tables(connection)
+    query = "SELECT count(*) FROM orders JOIN numbers USING (id)"
+    assert connection.execute(query).fetchone() == (100,)
+
+
 def test_error_beside_an_asynchronous_scan(connection, remote):
     remote.execute(
         """CREATE VIEW late AS SELECT 0 AS id, 1 AS quantity FROM pg_sleep(0.3);

@@ -170,7 +170,7 @@ def test_update_by_a_colocated_join_moves_no_row(connection):
     ("setup", "statement", "reason"),
     [
         ("RESET mpp.bulk_modification_rows", "DELETE FROM t WHERE id = 1", "few rows"),
-        ("CREATE TABLE c (id int REFERENCES t)", "DELETE FROM t", "triggers"),
+        ("CREATE TABLE c (id int REFERENCES t DEFERRABLE)", "DELETE FROM t", "triggers"),
         ("CREATE SEQUENCE q", "UPDATE t SET kind = nextval('q')", "volatile function nextval"),
         ("SELECT", "DELETE FROM t RETURNING ctid", "a system column"),
         ("SELECT", "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING RETURNING id", "has an order"),

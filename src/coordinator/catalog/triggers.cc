@@ -14,6 +14,7 @@ extern "C" {
 #include "catalog/pg_trigger.h"
 #include "commands/trigger.h"
 #include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
@@ -68,6 +69,48 @@ bool is_bulk_check(Relation relation, const Trigger& trigger) {
          }));
 }
 
+std::optional<ReferencingKey> describe_referencing_key(Relation relation, const Trigger& trigger) {
+  const bool is_check =
+      trigger.tgfoid == F_RI_FKEY_NOACTION_DEL || trigger.tgfoid == F_RI_FKEY_RESTRICT_DEL;
+  const bool is_action =
+      trigger.tgfoid == F_RI_FKEY_CASCADE_DEL || trigger.tgfoid == F_RI_FKEY_SETNULL_DEL;
+  if ((!is_check && !is_action) || trigger.tgdeferrable) return std::nullopt;
+  ReferencingKey key{.trigger_oid = trigger.tgoid};
+  int column_count = 0;
+  int cleared_count = 0;
+  AttrNumber columns[INDEX_MAX_KEYS];
+  AttrNumber referenced_columns[INDEX_MAX_KEYS];
+  AttrNumber cleared_columns[INDEX_MAX_KEYS];
+  Oid operator_oids[INDEX_MAX_KEYS];
+  const bool is_supported = call_postgres([&] {
+    HeapTuple tuple = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(trigger.tgconstraint));
+    if (!HeapTupleIsValid(tuple))
+      elog(ERROR, "cache lookup failed for constraint %u", trigger.tgconstraint);
+    const auto* constraint = reinterpret_cast<Form_pg_constraint>(GETSTRUCT(tuple));
+    key.action = constraint->confdeltype;
+    key.table_oid = constraint->conrelid;
+    DeconstructFkConstraintRow(tuple, &column_count, columns, referenced_columns, operator_oids,
+                               nullptr, nullptr, &cleared_count, cleared_columns);
+    // The keys are passed in arrays, which unnest() must return as one column.
+    for (const AttrNumber number : std::span(referenced_columns, column_count)) {
+      const Oid type_oid = getBaseType(TupleDescAttr(relation->rd_att, number - 1)->atttypid);
+      if (get_array_type(type_oid) == InvalidOid || type_is_rowtype(type_oid)) return false;
+    }
+    const bool references_itself =
+        key.table_oid == relation->rd_id ||
+        (relation->rd_rel->relispartition &&
+         list_member_oid(get_partition_ancestors(relation->rd_id), key.table_oid));
+    return !constraint->conperiod && (is_check || !references_itself);
+  });
+  if (!is_supported) return std::nullopt;
+  key.columns.assign(columns, columns + column_count);
+  key.referenced_columns.assign(referenced_columns, referenced_columns + column_count);
+  key.operator_oids.assign(operator_oids, operator_oids + column_count);
+  key.cleared_columns.assign(cleared_columns, cleared_columns + cleared_count);
+  if (cleared_count == 0) key.cleared_columns = key.columns;
+  return key;
+}
+
 bool may_fire(const Trigger& trigger, const TriggerEvents& events) {
   const int side = RI_FKey_trigger_type(trigger.tgfoid);
   if ((events.has_insert && TRIGGER_FOR_INSERT(trigger.tgtype)) ||
@@ -114,6 +157,15 @@ std::vector<ForeignKey> list_foreign_keys(Relation relation) {
   return keys;
 }
 
+std::vector<ReferencingKey> list_referencing_keys(Relation relation) {
+  std::vector<ReferencingKey> keys;
+  for (const Trigger& trigger : copy_enabled_triggers(relation)) {
+    if (std::optional<ReferencingKey> key = describe_referencing_key(relation, trigger))
+      keys.push_back(std::move(*key));
+  }
+  return keys;
+}
+
 bool may_fire_triggers(Relation relation, const TriggerEvents& events) {
   const std::vector<Trigger> triggers = copy_enabled_triggers(relation);
   std::vector<Oid> bulk_constraint_oids;
@@ -123,7 +175,8 @@ bool may_fire_triggers(Relation relation, const TriggerEvents& events) {
   return std::ranges::any_of(triggers, [&](const Trigger& trigger) {
     return (RI_FKey_trigger_type(trigger.tgfoid) != RI_TRIGGER_FK ||
             std::ranges::count(bulk_constraint_oids, trigger.tgconstraint) == 0) &&
-           may_fire(trigger, events);
+           may_fire(trigger, events) &&
+           !(events.enforces_referencing_keys && describe_referencing_key(relation, trigger));
   });
 }
 

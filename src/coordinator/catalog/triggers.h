@@ -14,6 +14,8 @@ struct TriggerEvents {
   bool has_delete = false;
   // The attribute numbers that an update may change. Null if the statement updates no row.
   const Bitmapset* updated_columns = nullptr;
+  // The caller itself enforces list_referencing_keys() for the deleted rows.
+  bool enforces_referencing_keys = false;
 };
 
 // An immediate foreign key to another table.
@@ -27,6 +29,24 @@ struct ForeignKey {
 
 // Returns those whose triggers are enabled.
 std::vector<ForeignKey> list_foreign_keys(Relation relation);
+
+// A foreign key that references a table, and whose immediate ON DELETE action one statement can
+// apply to many rows.
+struct ReferencingKey {
+  Oid trigger_oid = InvalidOid;
+  // FKCONSTR_ACTION_NOACTION, and so on.
+  char action = 0;
+  Oid table_oid = InvalidOid;
+  std::vector<ColumnNumber> columns;
+  std::vector<ColumnNumber> referenced_columns;
+  // Each compares a referenced column with a referencing one.
+  std::vector<Oid> operator_oids;
+  // For ON DELETE SET NULL.
+  std::vector<ColumnNumber> cleared_columns;
+};
+
+// Returns those whose triggers are enabled.
+std::vector<ReferencingKey> list_referencing_keys(Relation relation);
 
 // Returns whether the events may fire a trigger other than the checks of list_foreign_keys(). Only
 // PostgreSQL's executor can fire such a trigger.

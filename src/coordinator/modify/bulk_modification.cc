@@ -10,6 +10,7 @@
 #include "coordinator/load/write_execution.h"
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/modify/changed_keys.h"
+#include "coordinator/modify/referencing_rows.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
@@ -43,7 +44,8 @@ class NodeAttempt {
       : input_(input),
         layout_(input.layout),
         result_(result),
-        changed_keys_(input.target, input.layout) {}
+        changed_keys_(input.target, input.layout),
+        referencing_rows_(input.target, input.layout.referenced_columns) {}
 
   void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
     // The attempt holds no other lock yet, so it may wait in PostgreSQL's lock manager.
@@ -78,6 +80,8 @@ class NodeAttempt {
     if (!try_check_foreign_keys(execution, timeout)) {
       throw RollbackRequest{"a referenced row is missing or locked"};
     }
+    if (!referencing_rows_.try_enforce_keys(result_.deferred_row_count == 0))
+      throw RollbackRequest{"a deleted row is referenced"};
     for (auto& [relation_oid, locators] : result_.deferred_locators) std::ranges::sort(locators);
   }
 
@@ -110,7 +114,8 @@ class NodeAttempt {
     if (!report.deferred_rows.empty()) add_deferred_rows(decode_batch(report.deferred_rows));
     if (report.changed_rows.empty()) return;
     const Batch rows = decode_batch(report.changed_rows);
-    const std::span<const Vector> returned_columns = changed_keys_.add_changed_rows(rows);
+    const std::span<const Vector> returned_columns =
+        referencing_rows_.add_deleted_rows(changed_keys_.add_changed_rows(rows));
     if (input_.returned_rows != nullptr) input_.returned_rows->append_rows(returned_columns);
   }
 
@@ -171,6 +176,7 @@ class NodeAttempt {
   AttemptResult& result_;
   RelationLocators contended_locators_;
   ChangedKeys changed_keys_;
+  ReferencingRows referencing_rows_;
 };
 
 // The nodes count an updated row for its new partition, so it may have left any other one.

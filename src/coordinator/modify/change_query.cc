@@ -6,7 +6,7 @@
 #include "coordinator/catalog/triggers.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/modify/query_layers.h"
-#include "coordinator/query/planning/scan_reduction.h"
+#include "coordinator/query/binder/arbitrary_results.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
@@ -61,6 +61,7 @@ class ChangeQueryBuilder {
                                    [&](Node* part) { return get_returned_value(part); });
       append_target(output_, layout.is_upsert && !IsA(value, Var) ? guard_new_value(value) : value);
     }
+    foreach_int(number, layout.referenced_columns) append_target(output_, get_old_value(number));
     Query* query = attach_inner_query(attach_inner_query(changes_.join, values_), output_);
     layout.is_repeatable = !has_arbitrary_result(query);
     return {query, layout};
@@ -94,6 +95,13 @@ class ChangeQueryBuilder {
           if (!is_assigned(number)) continue;
           layout.assigned_reference_columns = call_postgres(
               [&] { return list_append_unique_int(layout.assigned_reference_columns, number); });
+        }
+      }
+      if (statement_.commandType != CMD_DELETE) return;
+      for (const ReferencingKey& key : list_referencing_keys(target_)) {
+        for (const ColumnNumber number : key.referenced_columns) {
+          layout.referenced_columns = call_postgres(
+              [&] { return list_append_unique_int(layout.referenced_columns, number); });
         }
       }
     });
@@ -286,8 +294,8 @@ List* ChangeLayout::encode_fields() const {
         is_repeatable, checks_foreign_keys, is_key_input_assigned}) {
     fields = lappend(fields, makeBoolean(flag));
   }
-  return list_concat(fields,
-                     make_list({assigned_key_columns, key_columns, assigned_reference_columns}));
+  return list_concat(fields, make_list({assigned_key_columns, key_columns,
+                                        assigned_reference_columns, referenced_columns}));
 }
 
 ChangeLayout ChangeLayout::decode_fields(List* fields) {
@@ -302,6 +310,7 @@ ChangeLayout ChangeLayout::decode_fields(List* fields) {
           get_flag(7),
           as<List>(list_nth(fields, 8)),
           as<List>(list_nth(fields, 9)),
+          as<List>(list_nth(fields, 10)),
           as<List>(llast(fields))};
 }
 

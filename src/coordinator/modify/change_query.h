@@ -12,7 +12,7 @@ namespace mpp {
 // - with `has_new_rows`, the columns of the target's schema for the new version;
 // - the old values of `assigned_key_columns`, and then of `assigned_reference_columns`;
 // - with `is_upsert`, the columns of the schema for the proposed row;
-// - the RETURNING list.
+// - the RETURNING list, and the old values of `referenced_columns`.
 struct ChangeLayout {
   bool has_old_rows = false;
   bool has_new_rows = false;
@@ -33,6 +33,8 @@ struct ChangeLayout {
   List* key_columns = NIL;
   // The attribute numbers in foreign keys that an update may change.
   List* assigned_reference_columns = NIL;
+  // For a DELETE: the attribute numbers that list_referencing_keys() references.
+  List* referenced_columns = NIL;
 
   // For a plan's custom_private list.
   [[nodiscard]] List* encode_fields() const;

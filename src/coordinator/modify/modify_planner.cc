@@ -57,7 +57,8 @@ TriggerEvents list_trigger_events(const Query& statement, const ChangeTarget& ta
   // A row that moves to another partition is deleted and inserted.
   TriggerEvents events{
       .has_insert = statement.commandType == CMD_INSERT || target.is_partition_key_assigned,
-      .has_delete = statement.commandType == CMD_DELETE || target.is_partition_key_assigned};
+      .has_delete = statement.commandType == CMD_DELETE || target.is_partition_key_assigned,
+      .enforces_referencing_keys = statement.commandType == CMD_DELETE};
   foreach_node(MergeAction, action, statement.mergeActionList) {
     events.has_insert |= action->commandType == CMD_INSERT;
     events.has_delete |= action->commandType == CMD_DELETE;
@@ -230,6 +231,10 @@ int choose_max_session_row_count(const Query& statement, Relation table, const M
     row_count = std::max(
         row_count, call_cpp([&] { return estimate_target_rows(table); }) / kScannedRowsPerLookup);
   }
+  // PostgreSQL scans the referencing tables once for each row.
+  if (statement.commandType == CMD_DELETE &&
+      call_cpp([&] { return !list_referencing_keys(table).empty(); }))
+    row_count = std::min(row_count, 2.0);
   if (outerPlan(&plan)->plan_rows >= row_count) return 0;
   return static_cast<int>(std::min<double>(kToleratedEstimateError * row_count, INT_MAX));
 }

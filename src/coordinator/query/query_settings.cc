@@ -31,6 +31,7 @@ enum AutomaticSwitch : uint8_t { kOff, kOn, kAuto };
 constexpr config_enum_entry kAutomaticSwitchValues[] = {
     {"off", kOff, false}, {"on", kOn, false}, {"auto", kAuto, false}, {}};
 
+bool enable_early_subqueries = true;
 bool enable_query_pushdown = true;
 bool enable_cached_broadcasts = true;
 bool enable_percentile_selection = true;
@@ -59,6 +60,14 @@ void define_query_settings() {
       "mpp.enable_query_pushdown", "Runs joins, aggregates and sorts on the data nodes.",
       "When off, the data nodes only scan and filter.", &enable_query_pushdown, true, PGC_USERSET,
       GUC_EXPLAIN, nullptr, invalidate_cached_plans, nullptr);
+  DefineCustomBoolVariable(
+      "mpp.enable_early_subqueries",
+      "Evaluates a scalar subquery that a column is compared with before the query is optimized.",
+      nullptr, &enable_early_subqueries, true, PGC_USERSET, GUC_EXPLAIN, nullptr,
+      [](bool is_enabled, void*) {
+        if (is_enabled != enable_early_subqueries) ResetPlanCache();
+      },
+      nullptr);
   DefineCustomBoolVariable(
       "mpp.enable_cached_broadcasts",
       "Lets the data nodes keep copies of small partitioned tables.",
@@ -107,6 +116,8 @@ uint32_t get_relay_receiver_count() { return relay_receiver_count; }
 uint32_t get_consolidated_node_count() { return consolidated_node_count; }
 
 std::string_view get_node_libraries() { return node_libraries; }
+
+bool are_early_subqueries_enabled() { return enable_early_subqueries; }
 
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 

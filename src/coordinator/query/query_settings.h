@@ -12,6 +12,9 @@ void define_query_settings();
 // mpp.enable_query_pushdown: whether joins, aggregates and sorts may run in the engine.
 bool is_query_pushdown_enabled();
 
+// mpp.enable_early_subqueries: see binder/subquery_values.cc.
+bool are_early_subqueries_enabled();
+
 // mpp.enable_cached_broadcasts and mpp.enable_join_cache: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 

@@ -216,7 +216,7 @@ PlanNode Binder::bind_join(JoinExpr* join, Scope& scope) {
       }
     }
     scope.node = std::move(inputs[side]);
-    operation.conditions.push_back(bind_condition(conjunct, scope));
+    operation.conditions.push_back(bind_filter_condition(conjunct, scope));
     inputs[side] = std::move(scope.node);
   }
   return join_from_items(std::move(inputs[0]), std::move(inputs[1]), std::move(operation), items[1],

@@ -113,6 +113,13 @@ void join_function(Query* query, RangeTblEntry* function, const AttachedFunction
 
 }  // namespace
 
+bool reads_foreign_table(const PlannedStmt& statement) {
+  foreach_node(RangeTblEntry, entry, statement.rtable) {
+    if (entry->relkind == RELKIND_FOREIGN_TABLE) return true;
+  }
+  return false;
+}
+
 bool is_preserved(Node* item, int index) {
   if (IsA(item, RangeTblRef)) return as<RangeTblRef>(item)->rtindex == index;
   if (IsA(item, FromExpr)) {

@@ -3,6 +3,7 @@
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/repeatable_order.h"
+#include "coordinator/query/query_settings.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -160,7 +161,9 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
     }
   }
   check_plan_size(plan_);
+  if (!is_analyzing()) query = substitute_subquery_values(query);
   Scope scope{query, parent, static_cast<ColumnId>(plan_.column_types.size())};
+  if (is_analyzing() && are_early_subqueries_enabled()) add_subquery_sources(scope);
   scope.system_attributes = list_system_attributes(query);
   List* targets = as<List>(folder_.fold_row_expression(resolve_grouping_targets(*query)));
   if (query->setOperations != nullptr) {

@@ -5,6 +5,7 @@
 #include "coordinator/query/binder/decorrelation.h"
 #include "coordinator/query/binder/join_keys.h"
 #include "coordinator/query/binder/plan_copy.h"
+#include "planner/predicates.h"
 
 extern "C" {
 #include "optimizer/cost.h"
@@ -83,7 +84,54 @@ bool is_subplan_correlation(Node* condition, const Scope& scope) {
          has_outer_column(condition);
 }
 
+std::span<const Expression> get_conjuncts(const Expression& condition) {
+  return condition.kind == ExpressionKind::kAnd ? condition.arguments : std::span(&condition, 1);
+}
+
+// For `a = b OR a IS NULL AND b IS NULL`, which Power Query and Tableau write, returns conjuncts
+// that can be hash keys. Each branch may have further conditions. Returns nothing for other ones.
+std::vector<Expression> convert_null_safe_equality(const Expression& condition) {
+  if (condition.kind != ExpressionKind::kOr || is_volatile(condition)) return {};
+  for (const Expression& candidate : condition.arguments | std::views::transform(get_conjuncts) |
+                                         std::views::join | std::views::take(16)) {
+    if (!is_equality(candidate) ||
+        std::ranges::count(candidate.arguments, ExpressionKind::kConstant, &Expression::kind) > 0)
+      continue;
+    const Expression& left = candidate.arguments[0];
+    const Expression& right = candidate.arguments[1];
+    // The keys are evaluated for all rows.
+    if (can_raise_error(left) || can_raise_error(right)) continue;
+    const Expression null_tests[] = {make_is_null(left), make_is_null(right)};
+    const Expression equalities[] = {candidate, make_comparison(Comparison::kEqual, right, left)};
+    size_t null_branch_count = 0;
+    bool is_exact = true;
+    const auto implies_equality = [&](const Expression& branch) {
+      const std::span<const Expression> conjuncts = get_conjuncts(branch);
+      if (contains_all(conjuncts, null_tests)) {
+        ++null_branch_count;
+        is_exact &= conjuncts.size() == 2;
+        return true;
+      }
+      is_exact &= conjuncts.size() == 1;
+      return contains(conjuncts, equalities[0]) || contains(conjuncts, equalities[1]);
+    };
+    if (!std::ranges::all_of(condition.arguments, implies_equality) || null_branch_count == 0)
+      continue;
+    std::vector<Expression> conjuncts = make_null_safe_equalities(left, right);
+    if (!is_exact || null_branch_count == condition.arguments.size())
+      conjuncts.push_back(condition);
+    return conjuncts;
+  }
+  return {};
+}
+
 }  // namespace
+
+Expression Binder::bind_filter_condition(Node* condition, Scope& scope) {
+  Expression test = bind_condition(condition, scope);
+  std::vector<Expression> conjuncts = convert_null_safe_equality(test);
+  return conjuncts.empty() ? test : make_and(std::move(conjuncts));
+}
 
 Expression Binder::bind_condition(Node* condition, Scope& scope) {
   if (is_andclause(condition)) {
@@ -274,7 +322,7 @@ void Binder::bind_filter(List* conjuncts, Scope& scope) {
     if (scope.query->hasSubLinks && has_sublink(conjunct)) {
       subquery_conjuncts.push_back(conjunct);
     } else {
-      filters.push_back(bind_condition(conjunct, scope));
+      filters.push_back(bind_filter_condition(conjunct, scope));
     }
   }
   scope.node = add_filter(std::move(scope.node), std::move(filters));

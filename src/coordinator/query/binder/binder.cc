@@ -65,8 +65,8 @@ Binder::NestingGuard::NestingGuard(Binder& binder) : depth_(binder.nesting_depth
 Binder::Binder(Query* root, std::optional<ExecutionBinding> execution,
                std::vector<PostgresSource> postgres_sources, std::vector<double> source_row_counts)
     : root_(root),
-      execution_(execution),
-      folder_(execution ? execution->plan_state : nullptr),
+      execution_(std::move(execution)),
+      folder_(execution_ ? execution_->plan_state : nullptr),
       calls_(capture_session_settings()),
       postgres_sources_(std::move(postgres_sources)),
       source_row_counts_(std::move(source_row_counts)) {}
@@ -127,8 +127,12 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
                          .partition_lists = partition_lists_,
                          .invalidation_items = folder_.get_invalidation_items()};
   for (size_t index = 0; index < postgres_sources_.size(); ++index) {
-    if (!is_referenced[index]) continue;
-    call_postgres([&] { prune_postgres_source(postgres_sources_[index], used_positions[index]); });
+    if (is_referenced[index]) {
+      call_postgres(
+          [&] { prune_postgres_source(postgres_sources_[index], used_positions[index]); });
+    } else if (!is_subquery_number(postgres_sources_[index].node_number)) {
+      continue;
+    }
     analysis.postgres_sources.push_back(postgres_sources_[index]);
   }
   return analysis;
@@ -188,13 +192,13 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed) 
 
 BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
                       const std::vector<double>& source_row_counts, ExecutionBinding execution) {
-  Binder binder(query, execution, postgres_sources, source_row_counts);
+  Binder binder(query, std::move(execution), postgres_sources, source_row_counts);
   return binder.finish_query(binder.bind_select(query, nullptr));
 }
 
 BoundQuery bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters,
                            ExecutionBinding execution) {
-  Binder binder(nullptr, execution);
+  Binder binder(nullptr, std::move(execution));
   return binder.finish_query(binder.bind_table_scan(relation_oid, attribute_numbers, filters));
 }
 

@@ -143,8 +143,17 @@ class Binder {
   // As bind_expression(), but gives the equalities among the conjuncts keys for a hash join.
   Expression bind_condition(Node* condition, Scope& scope);
   bool bind_as_semi_join(Node* conjunct, Scope& scope);
+  // As bind_condition(), but the result may be false instead of NULL.
+  Expression bind_filter_condition(Node* condition, Scope& scope);
   // Removes the rows of scope.node for which one of `conjuncts` is not true.
   void bind_filter(List* conjuncts, Scope& scope);
+
+  // subquery_values.cc.
+  std::optional<int> find_subquery_number(const SubLink& sublink);
+  // The analysis also binds these subqueries as joins, which an execution without a value uses.
+  void add_subquery_sources(const Scope& scope);
+  // Returns `query`, or a copy with the ExecutionBinding::subquery_values in its conditions.
+  Query* substitute_subquery_values(Query* query);
 
   // bind_from.cc.
   PlanNode bind_from_item(Node* item, Scope& scope);
@@ -243,6 +252,8 @@ class Binder {
   std::vector<PostgresSource> postgres_sources_;
   std::vector<double> source_row_counts_;
   absl::flat_hash_map<void*, int> node_numbers_;
+  // The subqueries that add_subquery_sources() has chosen.
+  absl::flat_hash_set<void*> subquery_sources_;
   // The first scan of each CTE that has become a shared plan.
   absl::flat_hash_map<CommonTableExpr*, BoundSelect> shared_ctes_;
   // The columns that a Var refers to, even if no operator reads them in the end.

@@ -4,6 +4,7 @@
 // find out whether the engine can run the query, and again for every execution, when parameters and
 // stable functions have values. It never changes the Query. Functions throw Error or PostgresError.
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -27,12 +28,20 @@ class UnsupportedQuery : public Error {
 
 // A part of the query that the PostgreSQL executor runs, and the engine reads as an external scan.
 struct PostgresSource {
-  // Position of the range table entry or CTE in a traversal of the Query.
+  // Position of the range table entry or CTE in a traversal of the Query, or get_subquery_number().
   int node_number = 0;
   // Attribute numbers of the entry that `query` emits, in order.
   List* attribute_numbers = NIL;
   Query* query = nullptr;
 };
+
+// Identifies a scalar subquery that runs before the query is bound, by its first range table entry.
+constexpr int get_subquery_number(int entry_number) { return -2 - entry_number; }
+constexpr bool is_subquery_number(int node_number) { return node_number <= -2; }
+
+// PostgreSQL's executor joins a foreign table with more rows, since it may need only a few of them.
+inline constexpr size_t kMaxForeignRowCount = 100'000;
+bool reads_foreign_table(const PlannedStmt& statement);
 
 struct QueryAnalysis {
   std::vector<PostgresSource> postgres_sources;
@@ -126,6 +135,8 @@ struct ExecutionBinding {
   List* partition_lists = NIL;
   // False if the transaction may have attached or detached partitions since the statement started.
   bool can_prune_partitions = true;
+  // By get_subquery_number().
+  std::map<int, Const*> subquery_values;
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.

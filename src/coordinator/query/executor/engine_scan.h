@@ -74,6 +74,9 @@ class EngineScan {
     return retrying_source_.get_statistics();
   }
   [[nodiscard]] QueryDesc* get_postgres_query(uint32_t source_index) const;
+  [[nodiscard]] std::vector<QueryDesc*> list_subquery_statements() const {
+    return inputs_.list_subquery_statements();
+  }
   [[nodiscard]] double get_optimization_milliseconds() const {
     return planner_.get_optimization_milliseconds();
   }
@@ -97,9 +100,9 @@ class EngineScan {
   DeferredTargets deferred_targets_;
   SettingGuard setting_guard_{scan_.state->ss.ps};
 
-  ScanPlanner planner_{scan_, converter_};
-  RepetitionPlanner repetition_planner_{scan_};
   PostgresInputs inputs_{scan_};
+  ScanPlanner planner_{scan_, converter_, inputs_};
+  RepetitionPlanner repetition_planner_{scan_};
   RetryingSource retrying_source_{scan_, converter_, planner_, repetition_planner_, inputs_};
   std::unique_ptr<BatchSource> key_read_source_;
   // Reads one of those two sources.

@@ -36,7 +36,8 @@ bool has_execution_parameter(void* node) {
 }
 
 bool has_runtime_value(Node* node) {
-  return has_execution_parameter(node) || analyze_expression(node).is_mutable();
+  return has_execution_parameter(node) || has_sublink(node) ||
+         analyze_expression(node).is_mutable();
 }
 
 // Searches the queries among the nested lists of a scan's private fields.
@@ -89,6 +90,7 @@ class PlanPrinter {
           [&] { ExplainPropertyText("Replanned", "rows were underestimated", explain_); });
     }
     print_derived_tables(scan_.get_explained_query().derived_tables);
+    print_early_subqueries();
     print_node(scan_.get_plan().root, {}, "Distributed Plan");
   }
 
@@ -128,6 +130,21 @@ class PlanPrinter {
       print_text("Rejected Derived Tables",
                  absl::StrJoin(report.rejection_reasons, ", ", append_rejection));
     }
+  }
+
+  // Without ANALYZE their values are unknown, so the plan shows them as joins.
+  void print_early_subqueries() {
+    const std::vector<QueryDesc*> statements = scan_.list_subquery_statements();
+    if (statements.empty()) return;
+    print_count("Early Subqueries", statements.size());
+    if (!are_counters_printed_) return;
+    call_postgres([&] { ExplainOpenGroup("Subqueries", "Subqueries", false, explain_); });
+    for (QueryDesc* statement : statements) {
+      call_postgres([&] { ExplainOpenGroup("Subquery", nullptr, true, explain_); });
+      print_postgres_plan(statement, "Subquery Plan");
+      call_postgres([&] { ExplainCloseGroup("Subquery", nullptr, true, explain_); });
+    }
+    call_postgres([&] { ExplainCloseGroup("Subqueries", "Subqueries", false, explain_); });
   }
 
   void print_count(const char* label, uint64_t count) {
@@ -197,14 +214,14 @@ class PlanPrinter {
   }
 
   // PostgreSQL's printer replaces the range table in its state, so it gets a copy.
-  void print_postgres_plan(QueryDesc* query) {
+  void print_postgres_plan(QueryDesc* query, const char* heading = "PostgreSQL Plan") {
     call_postgres([&] {
       ExplainState nested = *explain_;
       nested.settings = false;
       nested.printed_subplans = nullptr;
       if (is_text_) {
         ExplainIndentText(&nested);
-        appendStringInfoString(nested.str, "PostgreSQL Plan:\n");
+        appendStringInfo(nested.str, "%s:\n", heading);
         ++nested.indent;
       }
       ExplainPrintPlan(&nested, query);

@@ -2,13 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/query/binder/arbitrary_results.h"
 #include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/postgres_statement.h"
 #include "coordinator/query/executor/speculative_run.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/planning/scan_paths.h"
-#include "coordinator/query/planning/scan_reduction.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {

@@ -4,10 +4,10 @@
 
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/query/binder/arbitrary_results.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/executor/speculative_run.h"
 #include "coordinator/query/node_assignment.h"
-#include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/query_settings.h"
 
 extern "C" {

@@ -48,8 +48,9 @@ RestartRisk find_restart_risk(QueryPlan& plan, const DerivedTableReport& report)
 
 }  // namespace
 
-ScanPlanner::ScanPlanner(const ScanDescription& scan, SlotConverter& converter)
-    : scan_(scan), converter_(converter) {
+ScanPlanner::ScanPlanner(const ScanDescription& scan, SlotConverter& converter,
+                         PostgresInputs& inputs)
+    : scan_(scan), converter_(converter), inputs_(inputs) {
   if (are_cached_broadcasts_enabled()) options_.broadcast_history = &get_broadcast_history();
   options_.is_only_explained = (scan.get_executor().es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0;
 }
@@ -74,7 +75,8 @@ BoundQuery ScanPlanner::bind_plan() {
       needs_repeatable_order(),
       may_stop_early(),
       scan_.has_query() ? get_field<List>(scan_.query_fields, kPartitionListsField) : NIL,
-      scan_.is_in_start_command()};
+      scan_.is_in_start_command(),
+      inputs_.make_subquery_values()};
   if (!scan_.has_query()) {
     List* filters = call_postgres([&] {
       return list_copy_head(scan_.node->custom_exprs, converter_.get_node_filter_count());
@@ -89,7 +91,7 @@ BoundQuery ScanPlanner::bind_plan() {
   foreach_ptr(List, source, scan_.get_postgres_sources()) {
     sources.push_back({intVal(list_nth(source, kNodeNumberField)),
                        get_field<List>(source, kSourceAttributesField)});
-    row_counts.push_back(get_field<PlannedStmt>(source, kStatementField)->planTree->plan_rows);
+    row_counts.push_back(inputs_.estimate_row_count(row_counts.size()));
   }
   return bind_query(scan_.get_query(), sources, row_counts, execution);
 }
@@ -132,6 +134,11 @@ void ScanPlanner::optimize_plan() {
 }
 
 std::optional<Error> ScanPlanner::prepare_plan() {
+  if (scan_.has_query() && !scan_.are_partitions_changed && !options_.is_only_explained) {
+    if (std::optional<Error> error =
+            inputs_.read_early_sources(std::bind_front(&ScanPlanner::can_repeat_after, this)))
+      return error;
+  }
   const auto start_time = std::chrono::steady_clock::now();
   MemoryContextReset(scan_.planning_memory);
   const MemoryContextScope scope(scan_.planning_memory);

@@ -6,6 +6,7 @@
 
 #include "coordinator/cluster/shared/query_history.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/executor/postgres_inputs.h"
 #include "coordinator/query/executor/row_destination.h"
 #include "coordinator/query/executor/slot_converter.h"
 #include "planner/optimizer_input.h"
@@ -18,7 +19,7 @@ enum class RestartRisk : uint8_t { kNone, kBeforeFirstRow, kAfterAnyRow };
 // Binds and optimizes the query of a scan for the engine. Methods throw Error or PostgresError.
 class ScanPlanner {
  public:
-  ScanPlanner(const ScanDescription& scan, SlotConverter& converter);
+  ScanPlanner(const ScanDescription& scan, SlotConverter& converter, PostgresInputs& inputs);
 
   void set_destination(std::unique_ptr<RowDestination> destination) {
     destination_ = std::move(destination);
@@ -70,6 +71,7 @@ class ScanPlanner {
 
   const ScanDescription& scan_;
   SlotConverter& converter_;
+  PostgresInputs& inputs_;
   OptimizerOptions options_;
   bool avoids_derived_tables_ = false;
   // Its plan is moved to `plan_`.

@@ -74,13 +74,14 @@ bool try_analysis(absl::FunctionRef<void()> analyze, const char** reason) {
   return failure == nullptr;
 }
 
-// A source starts whether or not the query needs it, outside the subtransaction that hides its
-// errors, and a failed one is freed without ExecutorEnd(). None of that is safe for a scan with a
-// connection or a file of its own.
-void check_source_is_local(const PlannedStmt& source) {
-  foreach_node(RangeTblEntry, entry, source.rtable) {
-    if (entry->relkind == RELKIND_FOREIGN_TABLE) throw UnsupportedQuery("a foreign table");
-  }
+// A source with a foreign table is read completely, whether or not the query needs it; see
+// PostgresInputs. PostgreSQL's own plan might prune a foreign partition, or filter a subquery.
+void check_foreign_source(const PlannedStmt& plan) {
+  if (!reads_foreign_table(plan)) return;
+  if (list_length(plan.rtable) > 1)
+    throw UnsupportedQuery("a foreign table in a partitioned table or a subquery");
+  if (plan.planTree->plan_rows > kMaxForeignRowCount)
+    throw UnsupportedQuery("a large foreign table");
 }
 
 double estimate_row_count(const DistributedSubplan& subplan) {
@@ -186,7 +187,8 @@ DistributedSubplan* try_distribute(Query* query, const char** reason) {
       // Planning a source by itself can fail, as for a FULL JOIN that its reader would reduce.
       for (const PostgresSource& source : analysis.postgres_sources) {
         PlannedStmt* plan = call_postgres([&] { return planner(source.query, "", 0, nullptr); });
-        check_source_is_local(*plan);
+        if (is_subquery_number(source.node_number) && reads_foreign_table(*plan)) continue;
+        check_foreign_source(*plan);
         sources = call_postgres([&] {
           return lappend(sources, make_list({makeInteger(source.node_number),
                                              source.attribute_numbers, plan}));

@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "coordinator/analysis/postgres_tree.h"
+#include "coordinator/query/binder/arbitrary_results.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_paths.h"
-#include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/planning/view_expansion.h"
 #include "postgres/subtransaction.h"
 

@@ -9,9 +9,6 @@
 
 namespace mpp {
 
-// Returns whether two evaluations of `query` with one snapshot could select different rows.
-bool has_arbitrary_result(Query* query);
-
 // Attaches a reduction to the suitable range table entries. Returns their DistributedSubplans.
 List* add_scan_reductions(Query* statement);
 
