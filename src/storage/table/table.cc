@@ -408,8 +408,8 @@ std::array<ShardSnapshot, 2> Table::capture_changes(const DistributedSnapshot& f
       const StoredSegment& stored = *entry->second.stored;
       RowVersions::HiddenRows hidden;
       if (positions.cardinality() < stored.metadata.row_count) {
-        positions.flip(0, stored.metadata.row_count);
-        hidden.positions = std::make_shared<PositionSet>(std::move(positions));
+        hidden.positions = entry->second.unchanged_rows.get_complement(std::move(positions),
+                                                                       stored.metadata.row_count);
       }
       catalog_.get_tree().visit_segment(segment_id, [&](const VisibleSegment&, BoundsList bounds) {
         segments.insert_segment(catalog_.describe_segment(segment_id, stored, hidden),

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/table/complement_cache.h"
 #include "storage/table/content_history.h"
 #include "storage/table/origin_stamps.h"
 #include "storage/table/record_log.h"
@@ -26,6 +27,8 @@ struct TableSegment {
 
   std::shared_ptr<const StoredSegment> stored;
   RowVersions versions;
+  // What the running change scans hide.
+  mutable ComplementCache unchanged_rows;
   // False until the owner is prepared.
   bool has_record = false;
   std::vector<RecordId> deletion_record_ids;
