@@ -15,8 +15,18 @@ from bench.database import open_connection
 from bench.loading import LoadOptions, load_warehouse
 from bench.main_job import checks
 from bench.main_job.driver import record_history
-from bench.main_job.figures import compute_worst_p99
-from bench.main_job.history import ClientError, History, JobOptions, ReportRun, Write
+from bench.main_job.figures import compute_worst_p99, print_figures, print_intervals
+from bench.main_job.history import (
+    DASHBOARDS,
+    HEAVY_REPORTS,
+    SMALL_REPORT_NAMES,
+    SMALL_REPORTS,
+    ClientError,
+    History,
+    JobOptions,
+    ReportRun,
+    Write,
+)
 from bench.main_job.readers import draw_arrival_offsets
 
 ROW_COUNT = 20000
@@ -27,7 +37,7 @@ def replay_samples(options, history, directory):
         return list(checks.replay_samples(options, history, reference))
 
 
-def test_main_job(start_cluster, tmp_path):
+def test_main_job(start_cluster, tmp_path, capsys):
     target = start_cluster().get_connection_string()
     reference = str(tmp_path / "reference.duckdb")
     for destination in (target, reference):
@@ -41,12 +51,20 @@ def test_main_job(start_cluster, tmp_path):
         warmup=0,
         analyst_count=3,
         process_count=1,
+        dashboards_per_second=20,
+        dashboard_session_count=2,
+        dashboard_process_count=1,
         sample_count=20,
         audit_interval=0.2,
         bulk_corrections_per_minute=60,
         dimension_updates_per_minute=60,
     )
-    history, _ = record_history(options)
+    history, start_time = record_history(options)
+    dashboard_names = {run.name for run in history.report_runs if run.report_class == DASHBOARDS}
+    assert dashboard_names and dashboard_names <= set(SMALL_REPORT_NAMES)
+    print_intervals(options, history, start_time)
+    print_figures(options, history, start_time)
+    assert "dashboards: p99 of the worst 60 s" in capsys.readouterr().out
     scratch_directory = tmp_path / "scratch"
     scratch_directory.mkdir()
     assert history.samples and history.writes
@@ -91,5 +109,7 @@ def test_worst_window_shows_a_short_stall_and_errors():
     history = History(report_runs=runs + [ReportRun("report", 290, 300)] * 10)
     assert compute_worst_p99(history, 0, 600) == 10
     assert compute_worst_p99(history, 301, 299) == 1
-    history.errors = [ClientError("report", "failed", 500)] * 10
+    history.errors = [ClientError(SMALL_REPORTS, "failed", 500)] * 10
     assert compute_worst_p99(history, 301, 299) == math.inf
+    history.report_runs.append(ReportRun("report", 400, 403, HEAVY_REPORTS))
+    assert compute_worst_p99(history, 301, 299, (HEAVY_REPORTS,)) == 3

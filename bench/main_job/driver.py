@@ -11,7 +11,7 @@ from bench.database import are_results_equal, is_duckdb, open_connection
 from bench.main_job import checks
 from bench.main_job.figures import MAX_PRINTED_LINE_COUNT, print_figures, print_intervals
 from bench.main_job.history import TOTALS_QUERY, History, JobOptions
-from bench.main_job.readers import Analysts, run_auditor
+from bench.main_job.readers import Analysts, make_dashboard_options, run_auditor
 from bench.main_job.rewrite_verifier import run_rewrite_verifier
 from bench.main_job.session import Session
 from bench.main_job.writers import WriteFactory
@@ -45,9 +45,9 @@ def run_clients(options: JobOptions, clients: list[Client], barrier: threading.B
 
 
 def run_analyst_process(
-    options: JobOptions, process_index: int, barrier: threading.Barrier
+    options: JobOptions, process_index: int, is_dashboard: bool, barrier: threading.Barrier
 ) -> History:
-    analysts = Analysts(options, process_index)
+    analysts = Analysts(options, process_index, is_dashboard)
     session_count = len(range(process_index, options.analyst_count, options.process_count))
     history = run_clients(options, [analysts.run_session] * session_count, barrier)
     history.samples = list(analysts.samples.values())
@@ -78,15 +78,22 @@ def record_history(options: JobOptions) -> tuple[History, float]:
             raise ValueError("the target and the reference hold different data; load both again")
     ((last_id,),) = session.observe_query("last id", "SELECT max(shipment_id) FROM shipments").rows
     session.close()
+    streams = [(options, False)]
+    if options.dashboards_per_second > 0:
+        streams.append((make_dashboard_options(options), True))
+    readers = [
+        (stream, index, is_dashboard)
+        for stream, is_dashboard in streams
+        for index in range(stream.process_count)
+    ]
     context = multiprocessing.get_context("spawn")
     with (
         context.Manager() as manager,
-        ProcessPoolExecutor(options.process_count + 1, context) as pool,
+        ProcessPoolExecutor(len(readers) + 1, context) as pool,
     ):
-        barrier = manager.Barrier(options.process_count + 2)
+        barrier = manager.Barrier(len(readers) + 2)
         futures = [pool.submit(run_writer_process, WriteFactory(options, last_id + 1), barrier)]
-        for index in range(options.process_count):
-            futures.append(pool.submit(run_analyst_process, options, index, barrier))
+        futures += [pool.submit(run_analyst_process, *reader, barrier) for reader in readers]
         try:
             barrier.wait(CONNECT_TIMEOUT)
         except threading.BrokenBarrierError:
@@ -108,7 +115,7 @@ def find_violations(options: JobOptions, history: History) -> list[str]:
         *checks.check_totals(history),
         *checks.check_rewrites(history),
     ]
-    if options.analyst_count > 0 and not history.report_runs:
+    if (options.analyst_count > 0 or options.dashboards_per_second > 0) and not history.report_runs:
         violations.append("no report succeeded")
     if options.reference:
         with open_connection(options.reference) as reference:

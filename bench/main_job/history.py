@@ -13,6 +13,19 @@ TOTALS_QUERY = f"""
            sum(freight_charge * (shipment_id % {KEY_WEIGHT_MODULUS}))
     FROM shipments"""
 
+# The reports that small views can answer. Dashboards draw only these.
+SMALL_REPORT_NAMES = (
+    "monthly_revenue",
+    "carrier_scorecard",
+    "lane_margin",
+    "brand_history",
+    "claims_by_carrier",
+    "trial_balance",
+    "facility_trend",
+)
+SMALL_REPORTS, HEAVY_REPORTS, DASHBOARDS = "small reports", "heavy reports", "dashboards"
+MIX_CLASSES = (SMALL_REPORTS, HEAVY_REPORTS)
+
 # The columns of TOTALS_QUERY.
 Totals = tuple[int | Decimal, ...]
 
@@ -32,6 +45,10 @@ class JobOptions:
     reports_per_hour: float = 0
     burst_size: int = 10
     process_count: int = 4
+    # A second, open-loop stream of small reports, with its own sessions and processes.
+    dashboards_per_second: float = 0
+    dashboard_session_count: int = 100
+    dashboard_process_count: int = 2
     excluded_reports: tuple[str, ...] = ()
     sample_count: int = 60
     audit_interval: float = 10
@@ -113,6 +130,7 @@ class ReportRun:
     name: str
     start_time: float
     end_time: float
+    report_class: str = SMALL_REPORTS
 
     def get_latency(self) -> float:
         return self.end_time - self.start_time
@@ -120,6 +138,7 @@ class ReportRun:
 
 @dataclass(frozen=True)
 class ClientError:
+    # For a report, its class.
     activity: str
     message: str
     time: float

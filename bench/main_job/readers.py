@@ -1,5 +1,6 @@
 """The analysts, and the auditor that reads the totals."""
 
+import dataclasses
 import math
 import random
 import threading
@@ -8,7 +9,16 @@ from collections.abc import Iterator
 
 import psycopg
 
-from bench.main_job.history import TOTALS_QUERY, JobOptions, Observation, ReportRun
+from bench.main_job.history import (
+    DASHBOARDS,
+    HEAVY_REPORTS,
+    SMALL_REPORT_NAMES,
+    SMALL_REPORTS,
+    TOTALS_QUERY,
+    JobOptions,
+    Observation,
+    ReportRun,
+)
 from bench.main_job.session import Session, sleep_until
 from bench.workload import draw_query, draw_report, read_reports
 
@@ -23,11 +33,28 @@ def draw_arrival_offsets(options: JobOptions, process_index: int) -> Iterator[fl
         yield from [offset] * options.burst_size
 
 
+def make_dashboard_options(options: JobOptions) -> JobOptions:
+    """Returns the options of analysts who send only the stream of dashboards."""
+    heavy_names = [
+        report.name for report in read_reports() if report.name not in SMALL_REPORT_NAMES
+    ]
+    return dataclasses.replace(
+        options,
+        seed=-1 - options.seed,
+        reports_per_hour=3600 * options.dashboards_per_second,
+        analyst_count=options.dashboard_session_count,
+        process_count=options.dashboard_process_count,
+        excluded_reports=(*options.excluded_reports, *heavy_names),
+        base_table_share=0,
+    )
+
+
 class Analysts:
     """The analysts of one process, who share a uniform reservoir sample of their reports."""
 
-    def __init__(self, options: JobOptions, process_index: int) -> None:
+    def __init__(self, options: JobOptions, process_index: int, is_dashboard: bool) -> None:
         self.samples: dict[int, Observation] = {}
+        self._is_dashboard = is_dashboard
         self._options = options
         self._reports = read_reports(options.excluded_reports)
         self._generator = random.Random(f"{options.seed} analysts {process_index}")
@@ -42,6 +69,7 @@ class Analysts:
             sleep_until(report_start_time)
             report = draw_report(self._reports, self._generator)
             query = draw_query(report, self._generator, self._options.row_count)
+            report_class = self._get_report_class(report.name)
             try:
                 if (sample_index := self._draw_sample_index()) < self._capacity:
                     self.samples[sample_index] = session.observe_query(report.name, query)
@@ -50,11 +78,16 @@ class Analysts:
                         query = f"SET LOCAL mpp.enable_view_rewrite = off; {query}"
                     # libpq receives all rows; converting them would only load the driver.
                     session.get_connection().execute(query)
-                run = ReportRun(report.name, report_start_time, time.monotonic())
+                run = ReportRun(report.name, report_start_time, time.monotonic(), report_class)
                 session.history.report_runs.append(run)
             except psycopg.Error as error:
-                session.record_error("report", error)
+                session.record_error(report_class, error)
             ready_time = time.monotonic()
+
+    def _get_report_class(self, name: str) -> str:
+        if self._is_dashboard:
+            return DASHBOARDS
+        return SMALL_REPORTS if name in SMALL_REPORT_NAMES else HEAVY_REPORTS
 
     def _draw_start_time(self, run_start_time: float, session_ready_time: float) -> float:
         """An open-loop report is timed from its arrival, also if no session was free then."""
