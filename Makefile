@@ -5,8 +5,9 @@ export CCACHE_NOHASHDIR := 1
 export TSAN_OPTIONS := suppressions='$(CURDIR)/tools/tsan_suppressions.txt'
 
 CORE_COUNT := $(shell nproc)
-# Each pytest process runs whole clusters.
-PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 16 : $(CORE_COUNT) / 2 )))
+# Each pytest process runs whole clusters. A sanitized one needs about twice the processor time.
+PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 24 : $(CORE_COUNT) * 3 / 4 )))
+SANITIZED_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 2 : $(CORE_COUNT) > 32 ? 8 : $(CORE_COUNT) / 4 )))
 VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
 PACKAGE := pg_mpp-$(VERSION)
 CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')
@@ -17,7 +18,7 @@ PYTEST = pytest -n $(PYTEST_JOBS) --dist loadgroup --no-loadscope-reorder --dura
   --junitxml=build/logs/$@.xml
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
-.PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
+.PHONY: build configure environment test test-full unit-test integration-test sanitize sanitize-address \
   sanitize-thread sanitized-build sanitize-integration previous-releases upgrade-test lint format \
   check test-durations demo package clean
 .NOTPARALLEL:
@@ -38,7 +39,9 @@ environment:
 
 # A file system in memory with 10 GB free, for the tests that also run on a disk.
 MEMORY_DIRECTORY ?= /dev/shm
-test: build
+test: export SANITIZED_SUBSET = --quick
+test-full: export SANITIZED_JOBS = $(shell echo $$(( $(PYTEST_JOBS) * 2 / 3 )))
+test test-full: build
 	@python tools/run_checks.py $(MEMORY_DIRECTORY)
 
 check: build lint
@@ -100,8 +103,10 @@ sanitize-address sanitize-thread:
 sanitized-build: build-asan/build.ninja
 	ninja -C $(<D)
 
+sanitize-integration: PYTEST_JOBS = $(SANITIZED_JOBS)
 sanitize-integration: sanitized-build
-	MPP_BIN_DIRECTORY=$(CURDIR)/build-asan/bin $(PYTEST) -m 'not needs_release_build and not previous_release' $(PYTEST_ARGUMENTS)
+	MPP_BIN_DIRECTORY=$(CURDIR)/build-asan/bin $(PYTEST) -m 'not needs_release_build and not previous_release' \
+	  $(SANITIZED_SUBSET) $(PYTEST_ARGUMENTS)
 
 lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

@@ -15,7 +15,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle  # noqa: E402
-from harness.scheduling import schedule_longest_first  # noqa: E402
+from harness.scheduling import schedule_longest_first, select_quick_subset  # noqa: E402
 
 CRASH_PATTERN = re.compile(r"terminated by signal (?!9\b)\d+.*|PANIC: .*")
 LOG_TAIL_LENGTH = 3000
@@ -48,8 +48,16 @@ def destroy_cluster(cluster):
     assert not crashes
 
 
+def pytest_addoption(parser):
+    parser.addoption(
+        "--quick", action="store_true", help="run the quick tests, and one more of each module"
+    )
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
+    if config.getoption("quick"):
+        select_quick_subset(items)
     # pytest-xdist sets this option in its workers, and reads the groups in its own hook.
     if config.getoption("loadgroup", False):
         schedule_longest_first(items)

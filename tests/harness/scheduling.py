@@ -1,4 +1,4 @@
-"""Orders the tests so that all pytest workers finish at about the same time.
+"""Selects and orders tests by their durations, so that all pytest workers finish soon and together.
 
 Run as a program, it rewrites durations.json from the JUnit reports that its arguments name.
 """
@@ -35,12 +35,30 @@ def make_duration_key(module_name: str, test_name: str) -> str:
     return f"{module_name.rpartition('.')[2]}::{test_name.partition('[')[0].partition('@')[0]}"
 
 
+def estimate_seconds(durations: dict[str, int], item: pytest.Item) -> int:
+    return durations.get(make_duration_key(item.path.stem, item.name), DEFAULT_SECONDS)
+
+
+def select_quick_subset(items: list[pytest.Item]) -> None:
+    """Keeps the tests that durations.json omits, and the shortest other test of each module."""
+    durations = json.loads(DURATIONS_PATH.read_text())
+    shortest_items: dict[Path, pytest.Item] = {}
+    for item in sorted(items, key=lambda item: estimate_seconds(durations, item)):
+        if estimate_seconds(durations, item) > DEFAULT_SECONDS:
+            shortest_items.setdefault(item.path, item)
+    items[:] = [
+        item
+        for item in items
+        if estimate_seconds(durations, item) == DEFAULT_SECONDS or item is shortest_items[item.path]
+    ]
+
+
 def schedule_longest_first(items: list[pytest.Item]) -> None:
     """Reorders `items`, and marks their groups for --dist loadgroup."""
     durations = json.loads(DURATIONS_PATH.read_text())
     groups: list[Group] = []
     for item in items:
-        seconds = durations.get(make_duration_key(item.path.stem, item.name), DEFAULT_SECONDS)
+        seconds = estimate_seconds(durations, item)
         if (
             not groups
             or groups[-1].items[0].path != item.path
