@@ -79,6 +79,27 @@ def test_only_the_analysis_module_classifies_expressions():
     assert {path.parent.name for path in paths} == {"analysis"}, "call analyze_expression()"
 
 
+def test_readmes_name_existing_source_paths():
+    """A name with a slash or a C++ suffix must end an existing path."""
+    paths = [
+        f"{path}/" if path.is_dir() else str(path)
+        for root in ("src", "tests", "tools", "bench", "docs", "journal")
+        for path in (REPOSITORY_DIRECTORY / root, *(REPOSITORY_DIRECTORY / root).rglob("*"))
+    ]
+    missing_names = [
+        f"{readme.relative_to(SOURCE_DIRECTORY)}: {name}"
+        for readme in SOURCE_DIRECTORY.rglob("README.md")
+        for name in re.findall(
+            r"`(?:\.\./)*(?!mpp\.)([a-z_/]+(?:/|\.cc|\.h|\.\*))`", readme.read_text()
+        )
+        if not any(
+            path.endswith(("/" + name.replace(".*", ".h"), "/" + name.replace(".*", ".cc")))
+            for path in paths
+        )
+    ]
+    assert not missing_names
+
+
 def test_the_guides_to_the_code_name_existing_files():
     source_paths = [f"/{path}" for path in SOURCE_DIRECTORY.rglob("*")]
     for guide in ("walkthrough.md", "porting.md"):
