@@ -13,6 +13,7 @@
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
@@ -45,6 +46,7 @@ void initialize_cluster() {
   initialize_locator_stability();
   initialize_retained_snapshots();
   initialize_write_horizons();
+  initialize_change_log();
   initialize_derived_maintenance();
   initialize_transaction_waits();
   initialize_hang_watchdog();

@@ -10,6 +10,8 @@ namespace {
 constexpr double kMinAlignedRowsPerNode = 2000;
 constexpr double kMinorRowFraction = 0.05;
 constexpr double kMaxRelayedRowCount = 100'000;
+// More rows cost more to send than one further exchange does.
+constexpr double kMaxMovedRowCount = 4000;
 
 // Returns the columns of the append by which child `index` is distributed, or none.
 std::vector<size_t> find_key_positions(const AppendOperator& append, size_t index,
@@ -112,6 +114,19 @@ Distribution choose_distribution(const AppendOperator& append, const std::vector
     };
     if (std::ranges::all_of(children, is_complete_at_child)) return child.distribution;
     if (!child.distribution.is_on_coordinator()) node_row_count += child.get_row_count();
+  }
+  // Beside a view's stored rows, its changes are few. Moving those keeps the aggregation above on
+  // the data nodes.
+  const Subplan& largest = *std::ranges::max_element(children, {}, &Subplan::get_row_count);
+  const Distribution any_node = make_single_distribution(kAnyNode);
+  if (largest.get_row_count() > kMaxMovedRowCount) {
+    if (is_partitioned(largest) &&
+        std::ranges::count(children, any_node, &Subplan::distribution) > 0)
+      return {Locus::kPartitioned};
+    if ((largest.distribution == any_node || largest.distribution.locus == Locus::kReplicated) &&
+        !costs.get_options().avoids_gathers && node_row_count < 2 * largest.get_row_count() &&
+        costs.get_node_count() > 1)
+      return any_node;
   }
   if (std::ranges::any_of(children, is_partitioned) &&
       !costs.is_gather_cheaper({node_row_count, estimator.estimate_row_bytes(append.columns)})) {

@@ -42,6 +42,14 @@ DerivedTable store_empty_table(DerivedTable table, const StorageDefinition& stor
   return lock_existing_table(table.object_oid);
 }
 
+// Updates view.distribution_columns for the new storage table.
+StorageDefinition define_view_storage(DerivedTable& view, bool is_replicated) {
+  StorageDefinition storage = describe_storage_table(view.storage_oid);
+  if (std::exchange(storage.placement.is_replicated, is_replicated) != is_replicated)
+    std::swap(storage.placement.distribution_columns, view.distribution_columns);
+  return storage;
+}
+
 // The object may have lost its state row, and REINDEX TABLE CONCURRENTLY moves the dependencies of
 // the old index to the new one.
 DerivedTable store_first_table(DerivedTable table, const StorageDefinition& storage) {
@@ -123,10 +131,17 @@ DerivedTable reset_derived_table(Oid object_oid) {
     storage = std::move(definition.storage);
   } else {
     for (const DerivedSource& source : table.sources) check_derived_source(source.table_oid);
-    storage = describe_storage_table(table.storage_oid);
+    storage = define_view_storage(table, /*is_replicated=*/false);
   }
   release_base(table);
   return store_empty_table(std::move(table), storage);
+}
+
+DerivedTable replace_view_storage(Oid view_oid, bool is_replicated) {
+  DerivedTable view = lock_existing_table(view_oid);
+  view.storage_oid = create_storage_table(view_oid, define_view_storage(view, is_replicated));
+  write_state_row(view);
+  return view;
 }
 
 bool has_obsolete_storage_table(Oid object_oid) {

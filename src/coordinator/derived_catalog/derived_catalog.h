@@ -36,6 +36,9 @@ bool has_obsolete_storage_table(Oid object_oid);
 // Starts a build. Returns the state, which is not valid and has a new, empty storage table. The
 // columns of a copy may be new. The old storage table stays, for the transactions that read it.
 DerivedTable reset_derived_table(Oid object_oid);
+// Gives a view a new, empty storage table, which the caller must fill with the rows of the old one.
+// The base stays. A build always begins with a storage table that is not replicated.
+DerivedTable replace_view_storage(Oid view_oid, bool is_replicated);
 // Drops the storage tables of earlier builds that no other transaction has locked.
 void drop_obsolete_storage_tables(Oid object_oid);
 

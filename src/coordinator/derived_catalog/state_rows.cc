@@ -38,6 +38,7 @@ struct StoredState {
   int64_t base_time = 0;
   std::string last_error;
   bool has_trusted_rows = false;
+  std::vector<ColumnNumber> distribution_columns;
 };
 
 std::shared_ptr<const DerivedDependencies> cached_dependencies;
@@ -142,13 +143,14 @@ std::optional<DerivedTable> read_state_row(Oid object_oid, Snapshot reader) {
                       .is_valid = state.is_valid,
                       .base_time = state.base_time,
                       .last_error = std::move(state.last_error),
-                      .has_trusted_rows = state.has_trusted_rows};
+                      .has_trusted_rows = state.has_trusted_rows,
+                      .distribution_columns = std::move(state.distribution_columns)};
 }
 
 void write_state_row(const DerivedTable& table) {
-  const std::string bytes = serialize(
-      StoredState{table.object_oid, table.storage_oid, table.kind, table.sources, table.copy,
-                  table.is_valid, table.base_time, table.last_error, table.has_trusted_rows});
+  const std::string bytes = serialize(StoredState{
+      table.object_oid, table.storage_oid, table.kind, table.sources, table.copy, table.is_valid,
+      table.base_time, table.last_error, table.has_trusted_rows, table.distribution_columns});
   const OpenRelation catalog(find_state_table(), RowExclusiveLock);
   std::optional<ItemPointerData> old_row;
   scan_rows(catalog.get(), table.object_oid, nullptr,

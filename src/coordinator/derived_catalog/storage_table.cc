@@ -207,6 +207,10 @@ StorageDefinition describe_storage_table(Oid storage_oid) {
   return definition;
 }
 
+bool is_replicated_table(Oid table_oid) {
+  return describe_table(OpenRelation(table_oid).get())->placement == Placement::kReplicated;
+}
+
 void drop_storage_tables(Oid object_oid) {
   call_postgres([&] {
     foreach_oid(storage_oid, list_storage_tables(object_oid)) drop_storage_table(storage_oid);

@@ -34,6 +34,7 @@ bool is_storage_table(Oid relation_oid);
 Oid create_storage_table(Oid object_oid, const StorageDefinition& definition);
 StorageDefinition describe_storage_table(Oid storage_oid);
 StorageTableColumn describe_storage_column(Relation table, ColumnNumber column);
+bool is_replicated_table(Oid table_oid);
 // Drops each storage table that depends on the relation `object_oid`.
 void drop_storage_tables(Oid object_oid);
 

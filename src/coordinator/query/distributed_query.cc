@@ -13,6 +13,7 @@
 #include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/query_costs.h"
 #include "coordinator/cluster/shared/query_history.h"
+#include "coordinator/query/log_delivery.h"
 #include "coordinator/query/node_assignment.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
@@ -129,6 +130,7 @@ class RunningQuery final : public DistributedQuery {
     if (shares_packets) urgency = Urgency::kDelayable;
     registration_.emplace(node_indexes_);
     record_query_dispatch(registration_->get_query_id(), node_indexes_.size());
+    log_delivery_.send_entries(*plan);
     if (!node_indexes_.empty()) {
       measurement_.emplace(registration_->get_query_id(), estimate.shape, node_indexes_.size());
       notify_nodes(node_indexes_,
@@ -207,6 +209,7 @@ class RunningQuery final : public DistributedQuery {
 
  private:
   void stop_execution() {
+    log_delivery_.confirm_delivery();
     if (is_analyzed_) statistics_ = execution_->get_statistics();
     // This closes the session's receivers, which ends the slices that are still running.
     execution_.reset();
@@ -238,6 +241,7 @@ class RunningQuery final : public DistributedQuery {
   std::vector<OperatorStatistics> statistics_;
   MemoryBudget memory_budget_{get_session_memory_limit_bytes(), &get_session_memory_budget()};
   std::unique_ptr<PostgresEvaluator> postgres_evaluator_ = make_local_postgres_evaluator();
+  LogDelivery log_delivery_;
   std::optional<AdmissionGrant> grant_;
   std::optional<NodeUse> use_;
   std::optional<CostMeasurement> measurement_;

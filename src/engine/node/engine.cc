@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/mutex.h"
 #include "common/serialization.h"
+#include "engine/change_log/log_cache.h"
 #include "engine/node/store_service.h"
 #include "engine/protocol.h"
 #include "network/tcp_mesh.h"
@@ -11,6 +12,8 @@
 
 namespace mpp {
 namespace {
+
+constexpr size_t kMemoryLimitPerLogCache = 16;
 
 // Routes the mesh's messages to the store and to the queries.
 class NodeEngine final : public Engine {
@@ -27,8 +30,9 @@ class NodeEngine final : public Engine {
                 .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this),
                 .answer_candidate = std::bind_front(&NodeEngine::answer_candidate, this)})),
         store_(options, durable_store, *mesh_),
+        log_cache_(options.queries.memory_limit_bytes / kMemoryLimitPerLogCache),
         queries_(QueryManager::create(options.mesh, *mesh_, options.queries, postgres_evaluator,
-                                      std::bind_front(&StoreService::capture_tables, &store_),
+                                      std::bind_front(&NodeEngine::capture_tables, this),
                                       std::bind_front(&StoreService::buffer_rows, &store_),
                                       std::bind_front(&StoreService::claim_rows, &store_))) {
     mesh_->start();
@@ -59,6 +63,23 @@ class NodeEngine final : public Engine {
   }
 
  private:
+  // See CaptureTables.
+  void capture_tables(const TransactionContext& transaction, std::vector<TableRead> reads,
+                      CaptureQueue::Callback done) {
+    TableSnapshots logged_tables;
+    for (const auto& [storage_id, replicas, versions] : reads) {
+      if (versions.log_selection)
+        logged_tables[{storage_id, versions}] = log_cache_.capture_entries(*versions.log_selection);
+    }
+    std::erase_if(reads, [](const TableRead& read) { return read.versions.log_selection; });
+    store_.capture_tables(transaction, std::move(reads),
+                          [logged_tables = std::move(logged_tables), done = std::move(done)](
+                              TableSnapshots tables, std::optional<ErrorInfo> error) {
+                            tables.insert(logged_tables.begin(), logged_tables.end());
+                            done(std::move(tables), std::move(error));
+                          });
+  }
+
   void handle_message(Message message) {
     const MutexLock lock(callback_mutex_);
     if (is_stopped_) return;
@@ -80,6 +101,9 @@ class NodeEngine final : public Engine {
   void handle_control_message(Address source, ControlMessage control) {
     if (auto* start = std::get_if<StartQuery>(&control.body)) {
       return queries_->start_query(std::move(*start));
+    }
+    if (auto* delivery = std::get_if<DeliverLogEntries>(&control.body)) {
+      return log_cache_.add_entries(std::move(*delivery));
     }
     if (const auto* cancel = std::get_if<CancelQuery>(&control.body)) {
       return queries_->cancel_query(cancel->query_id);
@@ -139,6 +163,7 @@ class NodeEngine final : public Engine {
   std::atomic<std::shared_ptr<std::string>> superuser_password_;
   std::unique_ptr<TcpMesh> mesh_;
   StoreService store_;
+  LogCache log_cache_;
   std::unique_ptr<QueryManager> queries_;
 };
 

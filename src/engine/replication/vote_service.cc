@@ -62,15 +62,17 @@ void VoteService::handle(const Requester& requester, PrepareTransaction request)
                   request.transaction.gxid);
     }
     std::vector<LedShardWrites> writes = collect_led_writes(environment_.store, request);
-    uint64_t deleted_row_count = 0;
-    for (const LedShardWrites& shard : writes) deleted_row_count += shard.count_deleted_rows();
-    if (can_run_inline(deleted_row_count))
-      return send_write_sets(requester, std::move(request), writes);
-    WorkerPool& pool =
-        deleted_row_count <= kMaxShortDeletedRowCount ? short_threads_ : bulk_threads_;
-    pool.submit([this, requester, request = std::move(request), writes = std::move(writes)] {
-      environment_.replies.serve_request(requester,
-                                         [&] { send_write_sets(requester, request, writes); });
+    PendingCapture capture(environment_.store, request);
+    uint64_t read_row_count = 0;
+    for (const LedShardWrites& shard : writes) read_row_count += shard.count_deleted_rows();
+    read_row_count = std::max(read_row_count, capture.get_row_count());
+    if (can_run_inline(read_row_count))
+      return send_write_sets(requester, std::move(request), writes, capture);
+    WorkerPool& pool = read_row_count <= kMaxShortDeletedRowCount ? short_threads_ : bulk_threads_;
+    pool.submit([this, requester, request = std::move(request), writes = std::move(writes),
+                 capture = std::move(capture)] {
+      environment_.replies.serve_request(
+          requester, [&] { send_write_sets(requester, request, writes, capture); });
     });
   };
   queues_.submit(gxid, TransactionQueues::Cost::kTrivial,
@@ -80,10 +82,10 @@ void VoteService::handle(const Requester& requester, PrepareTransaction request)
 }
 
 void VoteService::send_write_sets(const Requester& requester, PrepareTransaction request,
-                                  std::span<const LedShardWrites> writes) {
+                                  std::span<const LedShardWrites> writes,
+                                  const PendingCapture& capture) {
   const Gxid gxid = request.transaction.gxid;
   PendingVote vote{requester, std::move(request.transaction)};
-  if (writes.empty() && request.followed_shards.empty()) return cast_vote(vote, {});
   for (const SendBatch batch; const LedShardWrites& shard : writes) {
     ShardWriteSet write_set = [&] {
       const InlinePolicy::Measurement measurement(inline_policy_);
@@ -94,6 +96,12 @@ void VoteService::send_write_sets(const Requester& requester, PrepareTransaction
       environment_.peers.send_notification(follower.node_index, write_set);
     }
   }
+  {
+    std::optional<InlinePolicy::Measurement> measurement;
+    if (capture.get_row_count() > 0) measurement.emplace(inline_policy_);
+    vote.changes = capture.read_changes();
+  }
+  if (writes.empty() && request.followed_shards.empty()) return cast_vote(vote, {});
   {
     const MutexLock lock(mutex_);
     Transaction& transaction = transactions_[gxid];
@@ -218,7 +226,8 @@ void VoteService::cast_vote(const PendingVote& vote, std::vector<ReplicaFailure>
     // The node may have been activated since by a coordinator that does not know this gxid.
     environment_.replies.check_is_current(vote.requester);
     store.prepare(vote.transaction, get_current_timestamp());
-    PrepareTransactionReply reply{store.get_participant().get_vote_number(), std::move(failures)};
+    PrepareTransactionReply reply{store.get_participant().get_vote_number(), std::move(failures),
+                                  vote.changes};
     // The main thread needs the lock as soon as it wakes.
     lock.unlock();
     environment_.replies.send_reply_after_flush(vote.requester, std::move(reply));

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/mutex.h"
+#include "engine/change_log/change_capture.h"
 #include "engine/replication/replication_environment.h"
 #include "engine/replication/write_set.h"
 #include "engine/replication/write_set_tracker.h"
@@ -44,6 +45,7 @@ class VoteService {
   struct PendingVote {
     Requester requester;
     TransactionContext transaction;
+    std::vector<CapturedChanges> changes;
   };
 
   struct Transaction {
@@ -57,7 +59,7 @@ class VoteService {
   };
 
   void send_write_sets(const Requester& requester, PrepareTransaction request,
-                       std::span<const LedShardWrites> writes);
+                       std::span<const LedShardWrites> writes, const PendingCapture& capture);
   void receive_write_set(NodeIndex leader_node, const ShardWriteSet& write_set);
   std::shared_ptr<const StoredSegment> import_segment(Gxid gxid, NodeIndex leader_node,
                                                       const SegmentReference& reference);

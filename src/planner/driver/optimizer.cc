@@ -86,7 +86,9 @@ void TableInfo::apply_version_range(const VersionRange& versions) {
   unique_keys.clear();
   past_keys.clear();
   column_statistics.clear();
-  row_count = std::max(row_count * kChangedFraction, kMinChangedRowCount);
+  row_count *= kChangedFraction;
+  if (versions.log_selection) row_count = static_cast<double>(versions.log_selection->row_count);
+  row_count = std::max(row_count, kMinChangedRowCount);
 }
 
 QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input, const DerivedCandidates& candidates,

@@ -71,6 +71,7 @@ VoteCollector::VoteCollector(const WrittenShards& shards) : shards_(shards) {
   std::shared_ptr<const ShardMap> map = get_shard_map();
   for (; !are_followers_reachable(*map); map = get_shard_map()) FailoverWait::wait_for_next_poll();
   removal_wait_ = {};
+  changes_.set_shard_count(map->shards.size());
   for (const auto& [shard_id, written] : shards_) {
     const Shard& shard = *map->find_shard(shard_id);
     const std::span<const ReplicaLocation> followers = shard.get_followers();
@@ -104,8 +105,10 @@ std::vector<NodeIndex> VoteCollector::list_voters() const {
 }
 
 void VoteCollector::request_votes(const TransactionContext& transaction) {
+  changes_.find_streams(transaction.gxid);
   for (auto& [node_index, voter] : voters_) {
     voter.request.transaction = transaction;
+    changes_.request_changes(voter.request, shards_.size());
     voter.generation = get_node_status(node_index).get_generation();
     if (voter.request.led_shards.empty() && !is_node_up(node_index)) {
       voter.error = make_node_error(node_index).get_info();
@@ -120,7 +123,9 @@ void VoteCollector::receive_replies() {
   for (auto& [node_index, voter] : voters_) {
     if (!voter.reply || !voter.reply->is_ready()) continue;
     try {
-      voter.failed_replicas = voter.reply->await<PrepareTransactionReply>().failed_replicas;
+      auto vote = voter.reply->await<PrepareTransactionReply>();
+      voter.failed_replicas = std::move(vote.failed_replicas);
+      changes_.add_changes(voter.request, vote.changes);
     } catch (const PostgresError&) {
       throw;
     } catch (const Error& error) {
@@ -165,7 +170,7 @@ void VoteCollector::await_votes() {
       }
     }
     if (!have_all_voted) continue;
-    if (are_removed_replicas_stale(*map)) return;
+    if (are_removed_replicas_stale(*map)) return changes_.append_entries();
     poll_interval = kStaleMarkPollInterval;
   }
 }

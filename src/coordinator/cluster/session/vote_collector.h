@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/shard_map.h"
+#include "coordinator/cluster/session/change_recorder.h"
 #include "coordinator/cluster/session/node_client.h"
 
 namespace mpp {
@@ -50,7 +51,8 @@ class VoteCollector {
   void request_votes(const TransactionContext& transaction);
   // Returns when all replicas that the newest map lists have voted. A follower that is lost
   // delays the commit until the map omits it. Any other failure of a follower is thrown. Also
-  // waits until the map marks the removed replicas of the written shards as stale.
+  // waits until the map marks the removed replicas of the written shards as stale. Then appends the
+  // changed rows to the change log, which must precede the commit record.
   void await_votes();
 
  private:
@@ -79,6 +81,7 @@ class VoteCollector {
   const WrittenShards& shards_;
   std::map<NodeIndex, Voter> voters_;
   FailoverWait removal_wait_;
+  ChangeRecorder changes_;
 };
 
 }  // namespace mpp

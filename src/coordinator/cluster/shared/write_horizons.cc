@@ -23,6 +23,8 @@ struct WriteHorizons {
 };
 
 WriteHorizons* horizons;
+Gxid last_writer_gxid = kInvalidGxid;
+std::set<StorageId> written_storage_ids;
 
 void set_initial_horizon_once() {
   if (horizons->initial_horizon != kInvalidGxid) return;
@@ -32,16 +34,26 @@ void set_initial_horizon_once() {
 }  // namespace
 
 void record_storage_write(StorageId storage_id, Gxid gxid) {
+  if (std::exchange(last_writer_gxid, gxid) != gxid) written_storage_ids.clear();
+  written_storage_ids.insert(storage_id);
   set_initial_horizon_once();
   raise_atomic<Gxid>(horizons->entries[storage_id % kHorizonCount], gxid + 1);
 }
 
+const std::set<StorageId>& list_written_storages(Gxid gxid) {
+  static const std::set<StorageId> kNone;
+  return gxid == last_writer_gxid ? written_storage_ids : kNone;
+}
+
+Gxid get_write_horizon(StorageId storage_id) {
+  set_initial_horizon_once();
+  return std::max<Gxid>(horizons->initial_horizon, horizons->entries[storage_id % kHorizonCount]);
+}
+
 bool may_be_written_since(StorageId storage_id, const DistributedSnapshot& base) {
   // The creator of a storage can fill it without a write request, as a clone does.
-  if (!base.is_finished(get_creator_gxid(storage_id))) return true;
-  set_initial_horizon_once();
-  return std::max<Gxid>(horizons->initial_horizon, horizons->entries[storage_id % kHorizonCount]) >
-         base.get_xmin();
+  return !base.is_finished(get_creator_gxid(storage_id)) ||
+         get_write_horizon(storage_id) > base.get_xmin();
 }
 
 void initialize_write_horizons() {

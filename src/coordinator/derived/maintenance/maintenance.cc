@@ -9,10 +9,12 @@
 #include "coordinator/derived/maintenance/copy_maintenance.h"
 #include "coordinator/derived/maintenance/maintenance_scope.h"
 #include "coordinator/derived/maintenance/view_maintenance.h"
+#include "coordinator/derived/maintenance/view_placement.h"
 #include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/derived_catalog/derived_catalog.h"
 #include "coordinator/derived_catalog/source_members.h"
 #include "coordinator/derived_catalog/state_rows.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/subtransaction.h"
@@ -108,16 +110,60 @@ bool has_written_source(const DerivedTable& table) {
 }
 
 // The base has the rows that the transaction has deleted or updated. If an expression may have
-// failed for one of those, this returns false, and a worker builds the view after the commit.
-bool try_fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
+// failed for one of those, this returns nullopt, and a worker builds the view after the commit.
+std::optional<uint64_t> try_fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
   try {
-    run_in_subtransaction([&] { fill_view(view, base); });
-    return true;
+    uint64_t row_count = 0;
+    run_in_subtransaction([&] { row_count = fill_view(view, base); });
+    return row_count;
   } catch (const Error& error) {
     if (!is_evaluation_error(error) || !has_written_source(view)) throw;
     record_derived_error(view.object_oid, error.get_info().message);
-    return false;
+    return std::nullopt;
   }
+}
+
+// Returns the number of a view's rows, or nullopt if the table has got no base.
+std::optional<uint64_t> try_fill_storage_table(const DerivedTable& table) {
+  const MaintenanceScope scope(table.owner_oid);
+  std::optional<uint64_t> row_count = 0;
+  if (can_have_rows(table) && table.kind == DerivedKind::kCopy) {
+    fill_copy(table, scope.get_base());
+  } else if (can_have_rows(table)) {
+    row_count = try_fill_view(table, scope.get_base());
+  }
+  if (row_count) record_base(table, 0);
+  return row_count;
+}
+
+// Moves the stored rows to a new storage table, with one row per group. The base stays.
+void move_view_rows(const DerivedTable& view, bool is_replicated) {
+  const Oid storage_oid = [&] {
+    const RestrictedRoleScope role_scope(view.owner_oid, UserCode::kRefused);
+    const DerivedTable target = replace_view_storage(view.object_oid, is_replicated);
+    const MaintenanceScope scope(view.owner_oid);
+    copy_view_rows(view, target);
+    return target.storage_oid;
+  }();
+  analyze_storage_table(storage_oid);
+  update_derived_activity(view.object_oid,
+                          [](DerivedActivity& activity) { activity.unfolded_row_count = 0; });
+}
+
+std::optional<uint64_t> try_absorb_changes(DerivedTable table) {
+  const MaintenanceScope scope(table.owner_oid);
+  if (const auto reason = find_unusable_reason(table, GetActiveSnapshot())) {
+    if (reason->needs_rebuild) return std::nullopt;
+    throw_error(sqlstate::kObjectNotInPrerequisiteState, "cannot advance \"{}\": {}", table.name,
+                reason->text);
+  }
+  for (DerivedSource& source : table.sources) source = inspect_source(source.table_oid).source;
+  const bool is_view = table.kind == DerivedKind::kView;
+  const uint64_t row_count =
+      can_have_rows(table) ? (is_view ? advance_view : advance_copy)(table, scope.get_base()) : 0;
+  record_base(table,
+              is_view ? get_derived_activity(table.object_oid).unfolded_row_count + row_count : 0);
+  return row_count;
 }
 
 }  // namespace
@@ -136,33 +182,28 @@ void fill_derived_table(Oid object_oid) {
     call_postgres([&] { ereport(WARNING, errmsg("%s", message.c_str())); });
     return;
   }
-  const MaintenanceScope scope(table.owner_oid);
-  if (can_have_rows(table)) {
-    if (table.kind == DerivedKind::kCopy) {
-      fill_copy(table, scope.get_base());
-    } else if (!try_fill_view(table, scope.get_base())) {
-      return;
-    }
-  }
-  record_base(table, 0);
-  if (table.kind == DerivedKind::kView) analyze_storage_table(table.storage_oid);
+  const std::optional<uint64_t> row_count = try_fill_storage_table(table);
+  if (!row_count || table.kind != DerivedKind::kView) return;
+  if (should_replicate_view(table, *row_count)) return move_view_rows(table, true);
+  analyze_storage_table(table.storage_oid);
 }
 
 std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
-  std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
+  const std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
   if (!table) return std::nullopt;
-  const MaintenanceScope scope(table->owner_oid);
-  if (const auto reason = find_unusable_reason(*table, GetActiveSnapshot())) {
-    if (reason->needs_rebuild) return std::nullopt;
-    throw_error(sqlstate::kObjectNotInPrerequisiteState, "cannot advance \"{}\": {}", table->name,
-                reason->text);
+  if (table->kind != DerivedKind::kView || !table->is_valid || has_damaged_file(table->storage_oid))
+    return try_absorb_changes(*table);
+  const bool was_replicated = is_replicated_table(table->storage_oid);
+  std::optional<uint64_t> row_count;
+  try {
+    run_in_subtransaction([&] { row_count = try_absorb_changes(*table); });
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate != sqlstate::kReplicatedViewTooLarge) throw;
+    move_view_rows(*table, false);
+    return try_absorb_changes(lock_maintained_tables(object_oid).value());
   }
-  for (DerivedSource& source : table->sources) source = inspect_source(source.table_oid).source;
-  const bool is_view = table->kind == DerivedKind::kView;
-  const uint64_t row_count =
-      can_have_rows(*table) ? (is_view ? advance_view : advance_copy)(*table, scope.get_base()) : 0;
-  record_base(*table,
-              is_view ? get_derived_activity(object_oid).unfolded_row_count + row_count : 0);
+  if (row_count && should_replicate_view(*table, *row_count) != was_replicated)
+    move_view_rows(*table, !was_replicated);
   return row_count;
 }
 
@@ -210,11 +251,14 @@ void add_source_members(Oid object_oid, Oid source_oid) {
 }
 
 void fold_derived_table(Oid object_oid, FoldExtent extent) {
-  const std::optional<DerivedTable> table = lock_derived_table(object_oid);
+  std::optional<DerivedTable> table = lock_derived_table(object_oid);
   if (!table || !table->is_valid || table->kind != DerivedKind::kView) return;
   // The transaction's snapshot would see the folded rows beside those that later commits have
   // replaced. With a new base, it reads the sources if there is such a commit.
-  if (IsolationUsesXactSnapshot() && !try_advance_derived_table(object_oid)) return;
+  if (IsolationUsesXactSnapshot()) {
+    if (!try_advance_derived_table(object_oid)) return;
+    table->storage_oid = lock_derived_table(object_oid).value().storage_oid;
+  }
   const OpenRelation storage(table->storage_oid, RowExclusiveLock);
   const MaintenanceScope scope(table->owner_oid);
   fold_view(*table, extent);

@@ -5,6 +5,8 @@
 #include "coordinator/derived/maintenance/key_range.h"
 #include "coordinator/derived/maintenance/maintenance_query.h"
 #include "coordinator/derived/maintenance/view_changes.h"
+#include "coordinator/derived/maintenance/view_placement.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/view_definition/view_binding.h"
@@ -39,14 +41,28 @@ class ViewWriter {
     member_change_ = &change;
   }
 
+  // Makes each insertion into a replicated view raise kReplicatedViewTooLarge beyond its limit.
+  ViewWriter& limit_growth() {
+    if (is_replicated_table(view_.storage_oid)) max_row_count_ = get_max_replicated_row_count();
+    return *this;
+  }
+
   uint64_t insert_groups(RowBinder bind_rows, const KeyRange& range = {}) {
     BoundQuery query;
     ViewBinder binder = make_binder(query);
     SignedRows groups = merge_signed_rows(
         query.plan, *definition_, select_key_range(query.plan, bind_rows(query, binder), range));
     query.plan.root = std::move(groups.node);
+    if (max_row_count_)
+      query.plan.root = make_node(LimitOperator{*max_row_count_ + 1}, std::move(query.plan.root));
     query.plan.root.output_columns = std::move(groups.columns);
-    return insert_stored_rows(std::move(query), view_.storage_oid);
+    const uint64_t row_count = insert_stored_rows(std::move(query), view_.storage_oid);
+    if (max_row_count_ && std::cmp_greater(row_count, *max_row_count_)) {
+      throw_error(sqlstate::kReplicatedViewTooLarge,
+                  "the replicated view \"{}\" would get more than {} new rows", view_.name,
+                  *max_row_count_);
+    }
+    return row_count;
   }
 
   // `bind_rows` still sees the deleted rows.
@@ -116,9 +132,11 @@ class ViewWriter {
   const DistributedSnapshot& target_;
   const std::shared_ptr<const ViewDefinition> definition_;
   const MemberChange* member_change_ = nullptr;
+  std::optional<int64_t> max_row_count_;
 };
 
 uint64_t absorb_changes(ViewWriter writer, RowBinder bind_changes) {
+  writer.limit_growth();
   try {
     uint64_t row_count = 0;
     run_in_subtransaction([&] { row_count = writer.insert_groups(bind_changes); });
@@ -131,11 +149,19 @@ uint64_t absorb_changes(ViewWriter writer, RowBinder bind_changes) {
 
 }  // namespace
 
-void fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
-  ViewWriter(view, base).insert_groups(bind_target_rows);
+uint64_t fill_view(const DerivedTable& view, const DistributedSnapshot& base) {
+  open_view_streams(view);
+  return ViewWriter(view, base).insert_groups(bind_target_rows);
+}
+
+void copy_view_rows(const DerivedTable& view, const DerivedTable& target) {
+  ViewWriter(target, view.base).insert_groups([&](BoundQuery& query, ViewBinder& /*binder*/) {
+    return ViewBinder(query.plan, query.tables, view).bind_stored_rows();
+  });
 }
 
 uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base) {
+  open_view_streams(view);
   ViewChanges changes(view, new_base);
   if (changes.is_empty()) return 0;
   const auto bind_changes = std::bind_front(&ViewChanges::bind_rows, &changes);
@@ -156,7 +182,7 @@ uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_b
     }
   }
   // A change term joins rows of two snapshots, so its error may not occur at `new_base`.
-  return ViewWriter(view, new_base).replace_groups(bind_target_rows, {});
+  return ViewWriter(view, new_base).limit_growth().replace_groups(bind_target_rows, {});
 }
 
 uint64_t change_view_members(const DerivedTable& view, const MemberChange& change) {

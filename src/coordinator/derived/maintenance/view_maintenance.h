@@ -7,11 +7,13 @@
 
 namespace mpp {
 
-// Inserts the groups that the view has in `base`.
-void fill_view(const DerivedTable& view, const DistributedSnapshot& base);
+// Inserts the groups that the view has in `base`, and returns their number.
+uint64_t fill_view(const DerivedTable& view, const DistributedSnapshot& base);
+// Inserts the stored rows of `view`, with one row per group, into the storage table of `target`.
+void copy_view_rows(const DerivedTable& view, const DerivedTable& target);
 
 // Applies the changes of the sources between view.base and `new_base`. Returns the number of
-// inserted and deleted rows.
+// inserted and deleted rows. This and the next function can throw kReplicatedViewTooLarge.
 uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base);
 
 // Adds or subtracts the rows of `change`, which view.sources already reflect. Throws

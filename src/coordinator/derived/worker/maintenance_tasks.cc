@@ -1,5 +1,6 @@
 #include "coordinator/derived/worker/maintenance_tasks.h"
 
+#include "coordinator/derived/maintenance/view_placement.h"
 #include "coordinator/derived/worker/worker_process.h"
 #include "coordinator/derived_catalog/derived_catalog.h"
 #include "coordinator/derived_catalog/source_members.h"
@@ -51,6 +52,7 @@ void record_failure(const char* action, Oid object_oid, const ErrorInfo& error) 
 const MaintenanceSettings& get_maintenance_settings() { return settings; }
 
 void define_maintenance_settings() {
+  define_placement_setting();
   DefineCustomBoolVariable("mpp.enable_view_maintenance",
                            "Lets background workers maintain copies and incremental views.",
                            nullptr, &settings.is_enabled, settings.is_enabled, PGC_SIGHUP, 0,

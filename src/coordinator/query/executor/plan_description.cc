@@ -267,7 +267,9 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
           [&](const ScanOperator& scan) -> Description {
             const BoundTable& table = bound_.tables[scan.table_index];
             const size_t count = scan.partition_storage_ids.size();
-            return {scan.versions.from_snapshot ? "Change Scan" : "Scan",
+            return {scan.versions.log_selection   ? "Log Scan"
+                    : scan.versions.from_snapshot ? "Change Scan"
+                                                  : "Scan",
                     call_postgres([&] {
                       return get_rel_name(count > 0 ? table.named_oid : table.relation_oid);
                     }),

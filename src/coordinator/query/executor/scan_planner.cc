@@ -12,6 +12,7 @@
 #include "coordinator/query/optimization/query_optimization.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/shared_broadcast_history.h"
+#include "engine/change_log/log_protocol.h"
 #include "execution/expression/statistics_kernels.h"
 #include "planner/cached_broadcasts.h"
 #include "planner/derived/definition/change_terms.h"
@@ -180,6 +181,7 @@ bool ScanPlanner::avoid_plan_failure(const std::string& code) {
   if (code == sqlstate::kViewSourceChanged)
     return !std::exchange(options_.joins_dimension_changes, true);
   if (code == sqlstate::kStoredExtremeDeleted) return !std::exchange(options_.avoids_views, true);
+  if (code == sqlstate::kLogEntriesMissing) return !std::exchange(options_.avoids_change_log, true);
   if (code == sqlstate::kGroupPruningFailed) {
     return !std::exchange(options_.avoids_group_pruning, true);
   }

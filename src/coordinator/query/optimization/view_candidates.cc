@@ -2,6 +2,7 @@
 
 #include "coordinator/analysis/view_dependence.h"
 #include "coordinator/catalog/row_visibility.h"
+#include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/query/binder/snapshot_constraints.h"
 #include "coordinator/query/binder/table_statistics.h"
@@ -84,10 +85,10 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
   const auto& [bound, snapshot, infos, candidates] = context;
   const std::vector<Oid> dimension_oids =
       list_dimensions(*get_view_pattern(view.object_oid), bound, infos);
-  SignedRows rows =
-      ViewBinder(plan, bound.tables, view)
-          .bind_current_rows(input.options.joins_dimension_changes ? std::span<const Oid>()
-                                                                   : dimension_oids);
+  ViewBinder binder(plan, bound.tables, view);
+  if (!input.options.avoids_change_log && is_change_log_enabled()) binder.use_change_log(snapshot);
+  SignedRows rows = binder.bind_current_rows(
+      input.options.joins_dimension_changes ? std::span<const Oid>() : dimension_oids);
   describe_new_tables(bound, snapshot, infos);
   const uint64_t pending_count =
       get_derived_activity(view.object_oid).pending_row_count.value_or(0);
@@ -98,7 +99,7 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
     const bool is_storage = table.relation_oid == view.storage_oid;
     table.has_hidden_rows = has_hidden_values || (table.has_hidden_rows && !is_storage);
     if (has_hidden_values && is_storage) infos[index].column_statistics.clear();
-    if (table.versions.from_snapshot) {
+    if (table.versions.from_snapshot && !table.versions.log_selection) {
       const uint64_t row_count = contains(dimension_oids, table.named_oid) ? 0 : pending_count;
       infos[index].row_count = std::max(static_cast<double>(row_count), kMinPendingRowCount);
     }

@@ -2,6 +2,7 @@
 
 #include "common/fault_point.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/view_definition/view_binding.h"
@@ -41,7 +42,23 @@ bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
   });
 }
 
+// A view may name a source several times.
+std::vector<ColumnNumber> list_read_columns(const ViewDefinition& definition, Oid source_oid) {
+  std::vector<ColumnNumber> numbers;
+  for (const ViewSource& source : definition.sources) {
+    if (source.relation_id != source_oid) continue;
+    for (const ScanColumn& column : source.columns) numbers.push_back(column.schema.column_number);
+  }
+  return numbers;
+}
+
 }  // namespace
+
+void open_view_streams(const DerivedTable& view) {
+  const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
+  for (const DerivedSource& source : view.sources)
+    open_log_streams(source, list_read_columns(*definition, source.table_oid));
+}
 
 const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
   return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
@@ -61,6 +78,15 @@ ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const D
   member_change_ = &change;
 }
 
+void ViewBinder::use_change_log(Snapshot reader) {
+  const TransactionContext context = make_read_context(reader);
+  for (const DerivedSource& source : view_.sources) {
+    if (std::optional<LoggedChanges> changes = select_logged_changes(
+            view_, source, list_read_columns(*definition_, source.table_oid), context))
+      logged_changes_[source.table_oid] = std::move(*changes);
+  }
+}
+
 SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions versions) {
   VersionRange range{.to_snapshot = versions == SourceVersions::kBase ? view_.base : target_};
   const bool has_sign = versions == SourceVersions::kChanges;
@@ -68,9 +94,15 @@ SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions vers
   const std::vector<SourceMember>& members = has_sign && member_change_ != nullptr
                                                  ? member_change_->source.members
                                                  : get_members(view_, source.relation_id);
+  const auto logged = has_sign ? logged_changes_.find(source.relation_id) : logged_changes_.end();
   std::vector<SignedRows> scans;
   const auto reference_id = static_cast<uint32_t>(tables_.size());
   for (const SourceMember& member : members) {
+    if (logged != logged_changes_.end()) {
+      const auto selection = logged->second.find(member.storage_id);
+      if (selection == logged->second.end()) continue;
+      range.log_selection = selection->second;
+    }
     BoundTable table{.relation_oid = member.table_oid,
                      .named_oid = source.relation_id,
                      .alias = call_postgres([&] { return get_rel_name(source.relation_id); }),
@@ -147,7 +179,10 @@ SignedRows ViewBinder::bind_current_rows(std::span<const Oid> unchanged_oids) {
   hit_fault_point("view_before_binding");
   std::vector<ChangeHandling> handlings = choose_handlings(unchanged_oids);
   for (size_t index = 0; index < handlings.size(); ++index) {
-    if (!may_source_have_changed(view_, definition_->sources[index].relation_id))
+    const Oid source_oid = definition_->sources[index].relation_id;
+    const auto logged = logged_changes_.find(source_oid);
+    if (logged != logged_changes_.end() ? logged->second.empty()
+                                        : !may_source_have_changed(view_, source_oid))
       handlings[index] = ChangeHandling::kOmitted;
   }
   std::vector<SignedRows> terms = bind_change_terms(handlings);

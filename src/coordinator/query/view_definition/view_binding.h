@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "coordinator/derived_catalog/derived_table.h"
+#include "coordinator/derived_catalog/logged_changes.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "planner/derived/definition/change_terms.h"
 
@@ -16,6 +17,9 @@ std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid);
 
 // Precondition: `source_oid` is a source of `view`.
 const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid);
+
+// Makes the change log record the columns that `view` reads; see open_log_streams().
+void open_view_streams(const DerivedTable& view);
 
 // Each call adds new columns to `plan`, and one entry per scan to `tables`. The rows are ungrouped;
 // see merge_signed_rows(). It scans the members in view.sources, which must be those of the target.
@@ -29,6 +33,10 @@ class ViewBinder {
   // the rows of those partitions. Precondition: the view names their source only once.
   ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
              const MemberChange& change);
+
+  // Makes the later change terms scan the change log, for each source of which it has all changes
+  // that `reader` sees. Precondition: there is no `target`.
+  void use_change_log(Snapshot reader);
 
   // For a build: the sources' rows in the target.
   SignedRows bind_target_rows();
@@ -56,6 +64,8 @@ class ViewBinder {
   const std::optional<DistributedSnapshot> target_;
   const std::shared_ptr<const ViewDefinition> definition_;
   const MemberChange* member_change_ = nullptr;
+  // By the oid of a source.
+  std::map<Oid, LoggedChanges> logged_changes_;
 };
 
 }  // namespace mpp

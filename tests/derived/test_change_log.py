@@ -1,0 +1,301 @@
+"""Reports read pending rows from the change log if it has all of them, and are always exact."""
+
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import run_mppctl, wait_until
+from harness.derived_storage import list_read_derived_tables
+from harness.explain import explain, iterate_nodes
+from harness.view_oracle import ViewOracle
+
+SETTINGS = {"mpp.enable_view_maintenance": "off"}
+REPORT = """SELECT region, note, count(*), sum(amount)
+            FROM sales JOIN stores USING (store_id) GROUP BY 1, 2"""
+COLUMNS = "id integer, store_id integer, amount numeric(12, 2), note text"
+LAYOUTS = {
+    "hashed": f"({COLUMNS}, PRIMARY KEY (id))",
+    "round_robin": f"({COLUMNS})",
+    "partitioned": f"""({COLUMNS}, PRIMARY KEY (id)) PARTITION BY RANGE (id);
+        CREATE TABLE low_sales PARTITION OF sales FOR VALUES FROM (MINVALUE) TO (500);
+        CREATE TABLE high_sales (note text, amount numeric(12, 2), store_id integer,
+                                 id integer NOT NULL);
+        ALTER TABLE sales ATTACH PARTITION high_sales DEFAULT""",
+}
+WRITES = [
+    "INSERT INTO sales VALUES (2000, 1, 1.25, 'new')",
+    "INSERT INTO sales SELECT id + 3000, store_id, amount, NULL FROM sales WHERE id % 7 = 0",
+    "UPDATE sales SET amount = amount + 0.01 WHERE id = 2000",
+    "UPDATE sales SET amount = 'NaN' WHERE id = 3",
+    "UPDATE sales SET amount = NULL, note = repeat('long', 5000) WHERE id IN (3, 600)",
+    "UPDATE sales SET store_id = store_id + 1 WHERE id % 3 = 0",
+    "UPDATE sales SET id = -id WHERE id BETWEEN 490 AND 510",
+    "DELETE FROM sales WHERE id = 2000",
+    "DELETE FROM sales WHERE id % 5 = 0",
+    """MERGE INTO sales USING generate_series(995, 1005) AS n ON id = n
+       WHEN MATCHED THEN UPDATE SET amount = 7
+       WHEN NOT MATCHED THEN INSERT VALUES (n, 2, 3, 'm')""",
+    """BEGIN; INSERT INTO sales VALUES (9000, 1, 1, 'a'), (9001, 1, 2, 'a');
+       UPDATE sales SET amount = 5 WHERE id = 9000; DELETE FROM sales WHERE id = 9001; COMMIT""",
+    """BEGIN; UPDATE sales SET amount = 1 WHERE id = 1; SAVEPOINT s;
+       INSERT INTO sales SELECT n, 1, n, 'lost' FROM generate_series(7000, 7100) n;
+       DELETE FROM sales WHERE id < 100; ROLLBACK TO s;
+       SAVEPOINT t; UPDATE sales SET amount = 2 WHERE id IN (1, 2); RELEASE t; COMMIT""",
+    "BEGIN; DELETE FROM sales; ROLLBACK",
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(settings=SETTINGS, has_mirrors=True)
+
+
+def create_tables(executor, layout="hashed"):
+    executor.execute(f"CREATE TABLE sales {LAYOUTS[layout]}")
+    executor.execute(
+        "CREATE TABLE stores (store_id integer PRIMARY KEY, region integer) WITH (mpp.replicated)"
+    )
+    executor.execute("""
+        INSERT INTO stores SELECT n, n % 3 FROM generate_series(0, 9) n;
+        INSERT INTO sales SELECT n, n % 10, n / 4.0, n % 2 FROM generate_series(1, 1000) n;
+        ANALYZE sales, stores""")
+
+
+def create_view(connection):
+    create_tables(connection)
+    connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {REPORT}")
+
+
+def list_pending_scans(connection, query=REPORT):
+    """Returns the kinds of scan by which the plan reads the pending rows of the table sales."""
+    connection.execute("SET mpp.force_view_rewrite = on")
+    assert list_read_derived_tables(connection, query)
+    nodes = iterate_nodes(explain(connection, query))
+    return {node["Node Type"] for node in nodes if node.get("Alias") == "sales"} - {"Scan"}
+
+
+def check_report(connection, expected_scan=None, query=REPORT):
+    """Compares the view with the tables in one snapshot."""
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET mpp.force_view_rewrite = on")
+    actual = sorted(map(str, connection.execute(query)))
+    if expected_scan:
+        assert list_pending_scans(connection, query) == {expected_scan}
+    connection.execute("SET LOCAL mpp.enable_view_rewrite = off")
+    assert actual == sorted(map(str, connection.execute(query)))
+    connection.execute("COMMIT")
+
+
+def update_rows(connection):
+    connection.execute("UPDATE sales SET amount = amount + 1 WHERE id % 20 = 1")
+
+
+def advance_until_log_is_read(connection):
+    def is_log_read():
+        connection.execute("SELECT mpp.advance_view('v')")
+        update_rows(connection)
+        return list_pending_scans(connection) == {"Log Scan"}
+
+    wait_until(is_log_read)
+    check_report(connection, "Log Scan")
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_each_kind_of_write_is_logged(views: ViewOracle, layout):
+    create_tables(views, layout)
+    views.create_view("v", REPORT)
+    for write in WRITES:
+        views.execute(write)
+        views.check_query(REPORT, ["v"])
+        assert list_pending_scans(views.mpp) == {"Log Scan"}, write
+    views.mpp.execute("SELECT mpp.advance_view('v')")
+    views.check_query("TABLE v", ["v"])
+    assert list_pending_scans(views.mpp) == set()
+
+
+def test_setting_turns_the_log_off(connection):
+    create_view(connection)
+    update_rows(connection)
+    connection.execute("SET mpp.enable_change_log = off")
+    check_report(connection, "Change Scan")
+
+
+def test_own_writes_need_a_change_scan(connection):
+    create_view(connection)
+    update_rows(connection)
+    connection.execute("BEGIN; INSERT INTO sales VALUES (0, 1, 1, 'own')")
+    assert list_pending_scans(connection) == {"Change Scan"}
+    assert ("own",) in connection.execute(f"SELECT note FROM ({REPORT}) r").fetchall()
+    connection.execute("COMMIT")
+    check_report(connection, "Log Scan")
+
+
+def test_snapshot_selects_the_entries(connection, connect):
+    create_view(connection)
+    early_writer, late_writer = connect(), connect()
+    early_writer.execute("BEGIN; DELETE FROM sales WHERE id = 2")
+    update_rows(connection)
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET mpp.force_view_rewrite = on")
+    expected = sorted(connection.execute(REPORT))
+    update_rows(late_writer)
+    late_writer.execute("SELECT mpp.advance_view('v')")
+    early_writer.execute("COMMIT")
+    assert sorted(connection.execute(REPORT)) == expected
+    assert list_pending_scans(connection) == {"Log Scan"}
+    connection.execute("COMMIT")
+    # The early writer is running in the new base.
+    check_report(connection, "Log Scan")
+
+
+def test_abort_after_the_votes_is_omitted(cluster, connection):
+    create_view(connection)
+    update_rows(connection)
+    cluster.coordinator.arm_fault("commit_before_decision", "error")
+    with pytest.raises(psycopg.Error, match="commit_before_decision"):
+        connection.execute("DELETE FROM sales WHERE id < 50")
+    cluster.coordinator.disarm_all_faults()
+    check_report(connection, "Log Scan")
+
+
+def test_bulk_change_needs_a_change_scan_until_the_advance(connection):
+    create_view(connection)
+    connection.execute("INSERT INTO sales SELECT -n, 1, 1, 'x' FROM generate_series(1, 100000) n")
+    check_report(connection, "Change Scan")
+    advance_until_log_is_read(connection)
+
+
+def test_new_view_of_a_new_column(connection):
+    create_view(connection)
+    update_rows(connection)
+    connection.execute("ALTER TABLE sales ADD tax integer DEFAULT 3")
+    query = "SELECT store_id, sum(tax) FROM sales GROUP BY 1"
+    connection.execute(f"CREATE MATERIALIZED VIEW taxes WITH (mpp.incremental) AS {query}")
+    # The deleted versions are in segments that lack the column.
+    connection.execute("UPDATE sales SET tax = id WHERE id < 30")
+    connection.execute("DELETE FROM sales WHERE id > 990")
+    check_report(connection, "Log Scan", query)
+    check_report(connection, "Change Scan")
+    connection.execute("DROP MATERIALIZED VIEW taxes; ALTER TABLE sales DROP tax")
+    advance_until_log_is_read(connection)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "TRUNCATE sales; INSERT INTO sales VALUES (1, 1, 1, 'a')",
+        "ALTER TABLE sales ALTER id TYPE bigint",
+        "VACUUM FULL sales",
+        "REFRESH MATERIALIZED VIEW v",
+        "UPDATE stores SET region = 9 WHERE store_id = 1",
+    ],
+)
+def test_statement_between_logged_writes(connection, statement):
+    create_view(connection)
+    update_rows(connection)
+    connection.execute(statement)
+    update_rows(connection)
+    check_report(connection)
+    advance_until_log_is_read(connection)
+
+
+def test_partitions_are_detached_attached_and_created(connection):
+    create_tables(connection, "partitioned")
+    connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {REPORT}")
+    for statement in [
+        "ALTER TABLE sales DETACH PARTITION high_sales",
+        "UPDATE high_sales SET amount = 0 WHERE id < 600",
+        "ALTER TABLE sales ATTACH PARTITION high_sales DEFAULT",
+        """CREATE TABLE new_sales PARTITION OF sales FOR VALUES FROM (5000) TO (6000);
+           INSERT INTO sales VALUES (5001, 1, 1, 'a')""",
+        "DROP TABLE low_sales",
+    ]:
+        update_rows(connection)
+        connection.execute(statement)
+        check_report(connection)
+    advance_until_log_is_read(connection)
+
+
+def test_concurrent_writers_advances_and_readers(connection, connect):
+    create_view(connection)
+    is_finished = threading.Event()
+
+    def run_writer(seed):
+        writer, generator = connect(), random.Random(seed)
+        while not is_finished.is_set():
+            row_id = generator.randrange(1, 20) * 4 + seed
+            ending = generator.choice(["COMMIT", "COMMIT", "ROLLBACK"])
+            writer.execute(f"BEGIN; UPDATE sales SET amount = amount + 1 WHERE id = {row_id}")
+            writer.execute(f"UPDATE sales SET store_id = {row_id % 7} WHERE id = {row_id + 400}")
+            writer.execute(ending)
+            if generator.random() < 0.03:
+                writer.execute("SELECT mpp.advance_view('v')")
+
+    with ThreadPoolExecutor(3) as pool:
+        writers = [pool.submit(run_writer, seed) for seed in range(3)]
+        try:
+            for _ in range(100):
+                check_report(connection)
+        finally:
+            is_finished.set()
+        for writer in writers:
+            writer.result()
+
+
+def test_report_needs_only_one_node(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    connection = cluster.connect()
+    create_view(connection)
+    update_rows(connection)
+    expected = sorted(connection.execute(f"SELECT * FROM ({REPORT}) r"))
+    connection.execute("SET mpp.force_view_rewrite = on")
+    for node in cluster.data_nodes[1:]:
+        cluster.stop(node, is_immediate=True)
+    assert sorted(connection.execute(REPORT)) == expected
+
+
+def test_restarts_and_a_full_log(start_cluster):
+    cluster = start_cluster(node_count=2, settings={**SETTINGS, "mpp.change_log_size": "64kB"})
+    connection = cluster.connect()
+    create_view(connection)
+    advance_until_log_is_read(connection)
+    for node in cluster.data_nodes:
+        cluster.restart(node)
+    check_report(connection, "Log Scan")
+    while list_pending_scans(connection) == {"Log Scan"}:
+        update_rows(connection)
+    check_report(connection, "Change Scan")
+    advance_until_log_is_read(connection)
+    cluster.restart(cluster.coordinator)
+    connection = cluster.connect()
+    check_report(connection, "Change Scan")
+    advance_until_log_is_read(connection)
+
+
+def test_resizes_between_logged_writes(start_cluster):
+    cluster = start_cluster(node_count=1, settings=SETTINGS)
+    connection = cluster.connect()
+    create_view(connection)
+    for node_count in (3, 2):
+        advance_until_log_is_read(connection)
+        cluster.resize(node_count)
+        check_report(connection, "Log Scan")
+        # It deletes the row versions that were logged before the resize.
+        update_rows(connection)
+        check_report(connection)
+    advance_until_log_is_read(connection)
+
+
+def test_promotion_between_logged_writes(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    standby = cluster.add_standby()
+    connection = cluster.connect()
+    create_view(connection)
+    advance_until_log_is_read(connection)
+    cluster.coordinator.kill()
+    run_mppctl("promote", "--dir", cluster.directory)
+    connection = cluster.connect(standby)
+    update_rows(connection)
+    check_report(connection, "Change Scan")
+    advance_until_log_is_read(connection)
