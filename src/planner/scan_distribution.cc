@@ -95,13 +95,14 @@ Subplan distribute_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput
     placement = Placement::kHash;
     key = input.copy_keys[scan.difference->plan_index];
   }
-  // The log is delivered to each node that scans it, so only one should.
-  const bool is_log_scan = scan.versions.log_selection.has_value();
-  scan.is_replicated = placement == Placement::kReplicated || is_log_scan;
+  scan.is_replicated = placement == Placement::kReplicated;
   if (input.node_count == 1) {
     subplan.distribution = make_single_distribution(kShardNodes);
+  } else if (scan.versions.log_selection) {
+    // The entries are delivered to each node that scans them.
+    subplan.distribution = make_single_distribution(kAnyNode);
   } else if (scan.is_replicated) {
-    subplan.distribution = input.can_all_nodes_read_replicated_tables && !is_log_scan
+    subplan.distribution = input.can_all_nodes_read_replicated_tables
                                ? Distribution{Locus::kReplicated}
                                : make_single_distribution(kAnyNode);
   } else if (placement == Placement::kHash) {

@@ -3,7 +3,6 @@
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/cluster/shared/write_horizons.h"
-#include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/derived_catalog/storage_table.h"
 #include "storage/storage_id.h"
 
@@ -14,10 +13,11 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Every entry has the row id.
+// Every entry has the row id. Of a replicated table, only the existence of an entry matters.
 LoggedColumns map_columns(const SourceMember& member,
                           std::span<const ColumnNumber> source_columns) {
   LoggedColumns columns;
+  if (is_replicated_table(member.table_oid)) return columns;
   for (const ColumnNumber number : source_columns) {
     if (number != kRowIdColumn)
       columns.set(member.column_numbers.empty() ? number : member.column_numbers.at(number - 1));
@@ -38,17 +38,22 @@ std::optional<bool> find_commit_status(Gxid gxid) {
 
 }  // namespace
 
-void open_log_streams(const DerivedSource& source, std::span<const ColumnNumber> columns) {
-  ChangeLog* log = find_change_log();
-  for (const SourceMember& member : source.members) {
-    if (log != nullptr && !is_replicated_table(member.table_oid))
-      open_stream(*log, member.storage_id, map_columns(member, columns));
-  }
+uint64_t count_logged_rows(const LoggedChanges& changes) {
+  uint64_t row_count = 0;
+  for (const auto& [storage_id, selection] : changes) row_count += selection.row_count;
+  return row_count;
 }
 
-std::optional<LoggedChanges> select_logged_changes(const DerivedTable& table,
-                                                   const DerivedSource& source,
+void open_log_streams(const DerivedSource& source, std::span<const ColumnNumber> columns) {
+  ChangeLog* log = find_change_log();
+  if (log == nullptr) return;
+  for (const SourceMember& member : source.members)
+    open_stream(*log, member.storage_id, map_columns(member, columns));
+}
+
+std::optional<LoggedChanges> select_logged_changes(const DerivedSource& source,
                                                    std::span<const ColumnNumber> source_columns,
+                                                   const DistributedSnapshot& base,
                                                    const TransactionContext& reader) {
   ChangeLog* log = find_change_log();
   // A parallel worker does not know which storages its transaction has written.
@@ -56,24 +61,18 @@ std::optional<LoggedChanges> select_logged_changes(const DerivedTable& table,
   LoggedChanges changes;
   for (const SourceMember& member : source.members) {
     const StorageId storage_id = member.storage_id;
-    if (!may_be_written_since(storage_id, table.base)) continue;
-    if (list_written_storages(reader.gxid).contains(storage_id) ||
-        is_replicated_table(member.table_oid))
-      return std::nullopt;
+    if (!may_be_written_since(storage_id, base)) continue;
     const LoggedColumns columns = map_columns(member, source_columns);
     open_stream(*log, storage_id, columns);
     // The creator of a storage can fill it without a write request, as a clone does.
-    std::optional<LogSelection> selection =
-        table.base.is_finished(get_creator_gxid(storage_id))
-            ? log->select_entries(storage_id, columns, table.base, reader.snapshot,
-                                  find_commit_status)
-            : std::nullopt;
-    if (!selection) {
-      // Until then, each query of a replicated view asks all nodes instead of one.
-      if (is_replicated_table(table.storage_oid)) request_advance(table.object_oid);
+    if (!base.is_finished(get_creator_gxid(storage_id)) ||
+        list_written_storages(reader.gxid).contains(storage_id))
       return std::nullopt;
-    }
-    if (selection->row_count > 0) changes[storage_id] = std::move(*selection);
+    std::optional<LogSelection> selection =
+        log->select_entries(storage_id, columns, base, reader.snapshot, find_commit_status);
+    if (selection && selection->row_count == 0) continue;
+    if (!selection || is_replicated_table(member.table_oid)) return std::nullopt;
+    changes[storage_id] = std::move(*selection);
   }
   return changes;
 }

@@ -22,7 +22,9 @@ void LogDelivery::send_subtree_entries(const PlanNode& node, std::span<const Nod
   for (const PlanNode& child : node.children)
     send_subtree_entries(child, exchange != nullptr ? exchange->senders : processes);
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
-  if (scan == nullptr || !scan->versions.log_selection) return;
+  if (scan == nullptr || !scan->versions.log_selection ||
+      scan->versions.log_selection->ranges.empty())
+    return;
   log_ = find_change_log();
   const LogSelection& selection = *scan->versions.log_selection;
   for (const NodeIndex node_index : processes) {

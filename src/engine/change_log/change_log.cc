@@ -5,6 +5,7 @@
 #include <shared_mutex>
 
 #include "common/hash.h"
+#include "common/serialization.h"
 
 namespace mpp {
 namespace {
@@ -97,12 +98,44 @@ void ChangeLog::evict_first_entry() {
   if (stream.id == entry.stream_id) stream.horizon = std::max(stream.horizon, entry.gxid + 1);
 }
 
+bool ChangeLog::is_storable(const CapturedChanges& changes) const {
+  return changes.is_complete &&
+         changes.bytes.size() <= std::min(bytes_.size() / kMaxEntryDivisor, kMaxSelectedBytes);
+}
+
+ChangeLog::Entry& ChangeLog::add_entry(size_t slot, std::string_view bytes) {
+  while (first_index_ < end_index_ &&
+         (end_index_ - first_index_ == entries_.size() ||
+          end_offset_ + bytes.size() > get_entry(first_index_).byte_offset + bytes_.size())) {
+    evict_first_entry();
+  }
+  Stream& stream = streams_[slot];
+  auto* entry =
+      new (&get_entry(end_index_)) Entry{.stream_id = stream.id,
+                                         .sequence = stream.next_sequence++,
+                                         .previous_index = stream.last_index,
+                                         .byte_offset = end_offset_,
+                                         .byte_count = static_cast<uint32_t>(bytes.size()),
+                                         .stream_slot = static_cast<uint16_t>(slot)};
+  stream.last_index = end_index_++;
+  const std::span<char> tail = bytes_.subspan(end_offset_ % bytes_.size());
+  const size_t copied_count = bytes.copy(tail.data(), tail.size());
+  bytes.copy(bytes_.data(), bytes.size(), copied_count);
+  end_offset_ += bytes.size();
+  return *entry;
+}
+
+std::string ChangeLog::read_bytes(uint64_t offset, size_t byte_count) const {
+  const std::span<char> tail = bytes_.subspan(offset % bytes_.size());
+  std::string bytes(tail.data(), std::min(tail.size(), byte_count));
+  bytes.append(bytes_.data(), byte_count - bytes.size());
+  return bytes;
+}
+
 void ChangeLog::append_entry(const StreamDescription& description, Gxid gxid, uint32_t shard_count,
                              const CapturedChanges& changes, Clock::time_point now) {
   if (changes.is_complete && changes.row_count == 0) return;
-  const bool is_gap =
-      !changes.is_complete || changes.bytes.size() > bytes_.size() / kMaxEntryDivisor;
-  const std::string_view bytes = is_gap ? std::string_view() : changes.bytes;
+  const bool is_gap = !is_storable(changes);
   const std::unique_lock lock(mutex_);
   const std::optional<size_t> slot = find_slot(description.capture.storage_id);
   // The horizon of any later stream is above `gxid`.
@@ -113,34 +146,48 @@ void ChangeLog::append_entry(const StreamDescription& description, Gxid gxid, ui
     stream.id = 0;
     return;
   }
-  while (first_index_ < end_index_ &&
-         (end_index_ - first_index_ == entries_.size() ||
-          end_offset_ + bytes.size() > get_entry(first_index_).byte_offset + bytes_.size())) {
-    evict_first_entry();
-  }
-  stream.max_gxid = std::max(stream.max_gxid, gxid);
-  new (&get_entry(end_index_)) Entry{.gxid = gxid,
-                                     .max_gxid = stream.max_gxid,
-                                     .stream_id = stream.id,
-                                     .sequence = stream.next_sequence++,
-                                     .previous_index = stream.last_index,
-                                     .byte_offset = end_offset_,
-                                     .byte_count = static_cast<uint32_t>(bytes.size()),
-                                     .row_count = is_gap ? 0 : changes.row_count,
-                                     .shard_count = shard_count,
-                                     .stream_slot = static_cast<uint16_t>(*slot)};
-  stream.last_index = end_index_++;
-  const std::span<char> tail = bytes_.subspan(end_offset_ % bytes_.size());
-  const size_t copied_count = bytes.copy(tail.data(), tail.size());
-  bytes.copy(bytes_.data(), bytes.size(), copied_count);
-  end_offset_ += bytes.size();
+  Entry& entry = add_entry(*slot, is_gap ? std::string_view() : changes.bytes);
+  entry.gxid = gxid;
+  entry.max_gxid = stream.max_gxid = std::max(stream.max_gxid, gxid);
+  entry.row_count = is_gap ? 0 : changes.row_count;
+  entry.shard_count = shard_count;
 }
 
-std::string ChangeLog::read_bytes(const Entry& entry) const {
-  const std::span<char> tail = bytes_.subspan(entry.byte_offset % bytes_.size());
-  std::string bytes(tail.data(), std::min<size_t>(tail.size(), entry.byte_count));
-  bytes.append(bytes_.data(), entry.byte_count - bytes.size());
-  return bytes;
+void ChangeLog::append_groups(StorageId storage_id, PendingGroups groups,
+                              const CapturedChanges& rows, Clock::time_point now) {
+  // No selection by snapshots may succeed in this stream.
+  open_stream(storage_id, {}, [] { return UINT64_MAX; }, now);
+  const std::unique_lock lock(mutex_);
+  const std::optional<size_t> slot = find_slot(storage_id);
+  if (!slot) return;
+  const Stream& stream = streams_[*slot];
+  groups.selection.reset();
+  if (is_storable(rows)) {
+    groups.selection = {
+        stream.id, {{stream.next_sequence, stream.next_sequence + 1}}, rows.row_count};
+  }
+  const std::string header = serialize(groups);
+  if (header.size() > bytes_.size() / kMaxEntryDivisor) return;
+  Entry& entry = add_entry(*slot, groups.selection ? header + rows.bytes : header);
+  entry.header_byte_count = header.size();
+  entry.row_count = groups.selection ? rows.row_count : 0;
+}
+
+std::optional<PendingGroups> ChangeLog::find_groups(StorageId storage_id, Int128 base_hash) const {
+  // Readers with old snapshots may have appended those of other bases.
+  constexpr int kMaxSearchedEntryCount = 4;
+  const std::shared_lock lock(mutex_);
+  const std::optional<size_t> slot = find_slot(storage_id);
+  uint64_t index = slot ? streams_[*slot].last_index : 0;
+  for (int count = 0; count < kMaxSearchedEntryCount && index >= first_index_; ++count) {
+    const Entry& entry = get_entry(index);
+    if (entry.header_byte_count == 0) break;
+    auto groups =
+        deserialize<PendingGroups>(read_bytes(entry.byte_offset, entry.header_byte_count));
+    if (groups.base_hash == base_hash) return groups;
+    index = entry.previous_index;
+  }
+  return std::nullopt;
 }
 
 std::optional<LogSelection> ChangeLog::select_entries(StorageId storage_id,
@@ -212,7 +259,9 @@ DeliverLogEntries ChangeLog::list_undelivered_entries(StorageId storage_id,
     index = entry.previous_index;
     if (needed.contains(entry.sequence) && !delivered.contains(entry.sequence) &&
         entry.row_count > 0 && entry.status != Status::kAborted) {
-      message.entries.push_back({entry.sequence, read_bytes(entry)});
+      message.entries.push_back(
+          {entry.sequence, read_bytes(entry.byte_offset + entry.header_byte_count,
+                                      entry.byte_count - entry.header_byte_count)});
     }
   }
   std::ranges::reverse(message.entries);

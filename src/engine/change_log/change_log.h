@@ -27,6 +27,15 @@ struct LogReceiver {
   uint64_t incarnation = 0;
 };
 
+// The changes of a view from its base to `target`, aggregated as its stored rows are.
+struct PendingGroups {
+  // Identifies the base, and the partitions of the sources.
+  Int128 base_hash = 0;
+  DistributedSnapshot target;
+  // Nullopt if they were too many, or could not be computed.
+  std::optional<LogSelection> selection;
+};
+
 // Contains no pointer but into its `memory`, so both can be in shared memory. Safe for any number
 // of threads and processes.
 class ChangeLog {
@@ -70,6 +79,13 @@ class ChangeLog {
                                                            const DistributedSnapshot& target,
                                                            FindCommitStatus find_status) const;
 
+  // The stream of a view's storage has one entry for each PendingGroups. Sets groups.selection.
+  void append_groups(StorageId storage_id, PendingGroups groups, const CapturedChanges& rows,
+                     Clock::time_point now);
+  // Returns the latest groups of that base.
+  [[nodiscard]] std::optional<PendingGroups> find_groups(StorageId storage_id,
+                                                         Int128 base_hash) const;
+
   // Returns the entries from the first to the last of `selection`, except for those that `receiver`
   // is believed to have and those that were evicted. That belief affects no result.
   [[nodiscard]] DeliverLogEntries list_undelivered_entries(StorageId storage_id,
@@ -95,6 +111,8 @@ class ChangeLog {
     uint64_t previous_index = 0;
     uint64_t byte_offset = 0;
     uint32_t byte_count = 0;
+    // The first of those bytes are a serialized PendingGroups instead of rows.
+    uint32_t header_byte_count = 0;
     // 0 for a gap.
     uint32_t row_count = 0;
     uint32_t shard_count = 0;
@@ -127,7 +145,10 @@ class ChangeLog {
   [[nodiscard]] std::optional<size_t> find_slot(StorageId storage_id) const;
   [[nodiscard]] Entry& get_entry(uint64_t index) const { return entries_[index % entries_.size()]; }
   void evict_first_entry();
-  [[nodiscard]] std::string read_bytes(const Entry& entry) const;
+  [[nodiscard]] bool is_storable(const CapturedChanges& changes) const;
+  // Appends an entry without rows to the stream in `slot`.
+  Entry& add_entry(size_t slot, std::string_view bytes);
+  [[nodiscard]] std::string read_bytes(uint64_t offset, size_t byte_count) const;
   [[nodiscard]] static size_t get_delivery_index(uint64_t stream_id, LogReceiver receiver);
   [[nodiscard]] SequenceRange get_delivered_range(uint64_t stream_id, LogReceiver receiver) const;
 

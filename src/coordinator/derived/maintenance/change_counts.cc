@@ -8,13 +8,14 @@
 namespace mpp {
 
 ChangeCounts count_changes(const DerivedSource& source, const VersionRange& versions,
-                           std::span<const ColumnNumber> nullable_columns) {
-  if (source.members.empty()) return {};
+                           std::span<const ColumnNumber> nullable_columns,
+                           const std::optional<LoggedChanges>& logged) {
+  if (source.members.empty() || (logged && logged->empty())) return {};
   BoundQuery query;
   QueryPlan& plan = query.plan;
   std::vector<ColumnNumber> numbers = {kChangeSignColumn};
   numbers.insert(numbers.end(), nullable_columns.begin(), nullable_columns.end());
-  PlanNode changes = make_source_scan(query, source, numbers, versions);
+  PlanNode changes = make_source_scan(query, source, numbers, versions, logged);
   const Expression is_deleted = make_comparison(
       Comparison::kLess, make_column(plan, changes.output_columns.front()), make_int64(0));
   Expression has_null = make_operation(ExpressionKind::kOr, kBoolType, {make_boolean(false)});

@@ -3,8 +3,7 @@
 #include <map>
 #include <span>
 
-#include "coordinator/derived_catalog/derived_table.h"
-#include "storage/version_range.h"
+#include "coordinator/derived_catalog/logged_changes.h"
 
 namespace mpp {
 
@@ -18,9 +17,10 @@ struct ChangeCounts {
   [[nodiscard]] uint64_t get_total() const { return inserted_row_count + deleted_row_count; }
 };
 
-// Runs a change scan with the active snapshot. Throws Error or PostgresError.
+// Runs make_source_scan() with the active snapshot. Throws Error or PostgresError.
 ChangeCounts count_changes(const DerivedSource& source, const VersionRange& versions,
-                           std::span<const ColumnNumber> nullable_columns = {});
+                           std::span<const ColumnNumber> nullable_columns = {},
+                           const std::optional<LoggedChanges>& logged = {});
 
 // Returns the number of changes of each member that has any, by its oid. Runs one query with the
 // active snapshot. Throws Error or PostgresError.

@@ -69,10 +69,14 @@ uint64_t delete_copied_rows(const DerivedTable& copy, BoundQuery query, bool has
 
 class CopyAdvance {
  public:
-  CopyAdvance(const DerivedTable& copy, const DistributedSnapshot& new_base)
+  CopyAdvance(const DerivedTable& copy, const DistributedSnapshot& new_base, bool may_read_log)
       : copy_(copy),
         versions_{copy.base, new_base},
-        counts_(count_changes(copy.sources.front(), versions_, list_search_columns(copy))) {}
+        logged_(may_read_log ? select_logged_changes(copy.sources.front(), copy.copy.source_columns,
+                                                     copy.base, {.snapshot = new_base})
+                             : std::nullopt),
+        counts_(
+            count_changes(copy.sources.front(), versions_, list_search_columns(copy), logged_)) {}
 
   // A new row may have the identity of a deleted one, so the deletions are first.
   [[nodiscard]] uint64_t apply_changes() const {
@@ -94,7 +98,7 @@ class CopyAdvance {
     std::vector<ColumnNumber> numbers = copy_.copy.source_columns;
     numbers.push_back(kChangeSignColumn);
     const DerivedSource& source = copy_.sources.front();
-    PlanNode changes = make_source_scan(query, source, numbers, versions_);
+    PlanNode changes = make_source_scan(query, source, numbers, versions_, logged_);
     for (BoundTable& table : std::span(query.tables).last(source.members.size()))
       table.counted_row_count = counts_.get_total() / source.members.size();
     std::vector<ColumnId> columns = changes.output_columns;
@@ -122,6 +126,7 @@ class CopyAdvance {
 
   const DerivedTable& copy_;
   const VersionRange versions_;
+  const std::optional<LoggedChanges> logged_;
   const ChangeCounts counts_;
 };
 
@@ -168,12 +173,15 @@ bool has_duplicate_row(BoundQuery query) {
 }  // namespace
 
 void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base) {
+  open_log_streams(copy.sources.front(), copy.copy.source_columns);
   insert_stored_rows(make_source_query(copy.sources.front(), copy.copy.source_columns, base),
                      copy.storage_oid);
 }
 
-uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base) {
-  return CopyAdvance(copy, new_base).apply_changes();
+uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base,
+                      bool may_read_log) {
+  open_log_streams(copy.sources.front(), copy.copy.source_columns);
+  return CopyAdvance(copy, new_base, may_read_log).apply_changes();
 }
 
 uint64_t change_copy_members(const DerivedTable& copy, const MemberChange& change) {

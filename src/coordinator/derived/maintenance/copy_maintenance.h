@@ -11,7 +11,8 @@ void fill_copy(const DerivedTable& copy, const DistributedSnapshot& base);
 
 // Applies the changes of the source between copy.base and `new_base`. Returns the number of
 // inserted and deleted rows.
-uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base);
+uint64_t advance_copy(const DerivedTable& copy, const DistributedSnapshot& new_base,
+                      bool may_read_log);
 
 // Inserts or deletes the rows of `change`, which copy.sources already reflect. Throws
 // if an inserted row has the identity of another row in the base.

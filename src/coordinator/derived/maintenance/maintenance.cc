@@ -6,6 +6,7 @@
 #include "coordinator/analysis/view_dependence.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/cluster/session/retained_snapshots.h"
+#include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/derived/maintenance/copy_maintenance.h"
 #include "coordinator/derived/maintenance/maintenance_scope.h"
 #include "coordinator/derived/maintenance/view_maintenance.h"
@@ -150,7 +151,7 @@ void move_view_rows(const DerivedTable& view, bool is_replicated) {
                           [](DerivedActivity& activity) { activity.unfolded_row_count = 0; });
 }
 
-std::optional<uint64_t> try_absorb_changes(DerivedTable table) {
+std::optional<uint64_t> try_absorb_changes(DerivedTable table, bool may_read_log) {
   const MaintenanceScope scope(table.owner_oid);
   if (const auto reason = find_unusable_reason(table, GetActiveSnapshot())) {
     if (reason->needs_rebuild) return std::nullopt;
@@ -159,8 +160,9 @@ std::optional<uint64_t> try_absorb_changes(DerivedTable table) {
   }
   for (DerivedSource& source : table.sources) source = inspect_source(source.table_oid).source;
   const bool is_view = table.kind == DerivedKind::kView;
-  const uint64_t row_count =
-      can_have_rows(table) ? (is_view ? advance_view : advance_copy)(table, scope.get_base()) : 0;
+  const uint64_t row_count = can_have_rows(table) ? (is_view ? advance_view : advance_copy)(
+                                                        table, scope.get_base(), may_read_log)
+                                                  : 0;
   record_base(table,
               is_view ? get_derived_activity(table.object_oid).unfolded_row_count + row_count : 0);
   return row_count;
@@ -189,22 +191,25 @@ void fill_derived_table(Oid object_oid) {
 }
 
 std::optional<uint64_t> try_advance_derived_table(Oid object_oid) {
-  const std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
-  if (!table) return std::nullopt;
-  if (table->kind != DerivedKind::kView || !table->is_valid || has_damaged_file(table->storage_oid))
-    return try_absorb_changes(*table);
-  const bool was_replicated = is_replicated_table(table->storage_oid);
-  std::optional<uint64_t> row_count;
-  try {
-    run_in_subtransaction([&] { row_count = try_absorb_changes(*table); });
-  } catch (const Error& error) {
-    if (error.get_info().sqlstate != sqlstate::kReplicatedViewTooLarge) throw;
-    move_view_rows(*table, false);
-    return try_absorb_changes(lock_maintained_tables(object_oid).value());
+  for (bool may_read_log = is_change_log_enabled();;) {
+    const std::optional<DerivedTable> table = lock_maintained_tables(object_oid);
+    if (!table) return std::nullopt;
+    std::optional<uint64_t> row_count;
+    try {
+      run_in_subtransaction([&] { row_count = try_absorb_changes(*table, may_read_log); });
+    } catch (const Error& error) {
+      const std::string& code = error.get_info().sqlstate;
+      if (code == sqlstate::kLogEntriesMissing && std::exchange(may_read_log, false)) continue;
+      if (code != sqlstate::kReplicatedViewTooLarge) throw;
+      move_view_rows(*table, false);
+      continue;
+    }
+    if (!row_count || table->kind != DerivedKind::kView) return row_count;
+    const bool is_replicated = should_replicate_view(*table, *row_count);
+    if (is_replicated != is_replicated_table(table->storage_oid))
+      move_view_rows(*table, is_replicated);
+    return row_count;
   }
-  if (row_count && should_replicate_view(*table, *row_count) != was_replicated)
-    move_view_rows(*table, !was_replicated);
-  return row_count;
 }
 
 void advance_derived_table(Oid object_oid) {

@@ -75,7 +75,9 @@ uint64_t run_write_plan(QueryPlan plan, RowAction action) {
 
 PlanNode make_source_scan(BoundQuery& query, const DerivedSource& source,
                           std::span<const ColumnNumber> column_numbers,
-                          const VersionRange& versions) {
+                          const VersionRange& versions,
+                          const std::optional<LoggedChanges>& logged) {
+  VersionRange member_versions = versions;
   AppendOperator append;
   std::vector<PlanNode> scans;
   for (const SourceMember& member : source.members) {
@@ -83,7 +85,11 @@ PlanNode make_source_scan(BoundQuery& query, const DerivedSource& source,
     for (const ColumnNumber number : column_numbers)
       numbers.push_back(number < 0 ? number
                                    : map_column(source.table_oid, number, member.table_oid));
-    scans.push_back(make_table_scan(query, member.table_oid, numbers, versions));
+    if (logged) {
+      const auto entry = logged->find(member.storage_id);
+      member_versions.log_selection = entry == logged->end() ? LogSelection() : entry->second;
+    }
+    scans.push_back(make_table_scan(query, member.table_oid, numbers, member_versions));
     append.child_columns.push_back(scans.back().output_columns);
   }
   if (scans.size() == 1) return std::move(scans.front());

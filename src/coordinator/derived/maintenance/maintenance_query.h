@@ -7,6 +7,7 @@
 #include <span>
 
 #include "coordinator/derived_catalog/derived_table.h"
+#include "coordinator/derived_catalog/logged_changes.h"
 #include "coordinator/query/binder/bound_query.h"
 
 namespace mpp {
@@ -15,9 +16,11 @@ namespace mpp {
 // columns, which may be hidden ones.
 
 // Scans all members of `source`, which must have one. The numbers are those of source.table_oid.
+// With `logged`, which has the changes of `versions`, these are log scans.
 PlanNode make_source_scan(BoundQuery& query, const DerivedSource& source,
                           std::span<const ColumnNumber> column_numbers,
-                          const VersionRange& versions);
+                          const VersionRange& versions,
+                          const std::optional<LoggedChanges>& logged = {});
 // Scans all columns of the storage table, and then the row locator.
 PlanNode make_storage_scan(BoundQuery& query, Oid storage_oid);
 

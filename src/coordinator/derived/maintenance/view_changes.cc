@@ -28,10 +28,11 @@ bool is_join_key(const ViewDefinition& definition, const ScanColumn& column) {
 
 }  // namespace
 
-ViewChanges::ViewChanges(const DerivedTable& view, const DistributedSnapshot& target)
-    : view_(view),
-      target_(target),
-      member_row_counts_(count_member_changes(view.sources, {view.base, target})) {
+ViewChanges::ViewChanges(const DerivedTable& view, const DistributedSnapshot& target,
+                         bool may_read_log)
+    : view_(view), target_(target) {
+  if (may_read_log) logged_ = select_view_changes(view, {.snapshot = target});
+  count_changed_rows();
   const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
   const auto largest_source = std::ranges::max_element(
       definition->sources, {},
@@ -46,11 +47,28 @@ ViewChanges::ViewChanges(const DerivedTable& view, const DistributedSnapshot& ta
   may_read_copies_ = contains(handlings_, ChangeHandling::kNetted);
 }
 
+void ViewChanges::count_changed_rows() {
+  std::vector<DerivedSource> scanned_sources;
+  for (const DerivedSource& source : view_.sources) {
+    const auto logged = logged_.sources.find(source.table_oid);
+    if (logged == logged_.sources.end()) {
+      scanned_sources.push_back(source);
+      continue;
+    }
+    for (const SourceMember& member : source.members) {
+      if (const auto entry = logged->second.find(member.storage_id); entry != logged->second.end())
+        member_row_counts_[member.table_oid] = entry->second.row_count;
+    }
+  }
+  member_row_counts_.merge(count_member_changes(scanned_sources, {view_.base, target_}));
+}
+
 bool ViewChanges::is_empty() const {
   return std::ranges::count(handlings_, ChangeHandling::kOmitted) == std::ssize(handlings_);
 }
 
 SignedRows ViewChanges::bind_rows(BoundQuery& query, ViewBinder& binder) const {
+  binder.use_logged_changes(logged_);
   SignedRows rows = binder.bind_changes(handlings_, filters_);
   set_row_counts(query);
   if (may_read_copies_) query.copied_versions.to_snapshot = target_;
@@ -76,8 +94,9 @@ void ViewChanges::set_row_counts(BoundQuery& query) const {
 void ViewChanges::list_changed_keys(const ViewDefinition& definition, size_t source_index) {
   const ViewSource& source = definition.sources[source_index];
   BoundQuery query;
-  SignedRows changes =
-      ViewBinder(query.plan, query.tables, view_, target_).bind_net_changes(source);
+  ViewBinder binder(query.plan, query.tables, view_, target_);
+  binder.use_logged_changes(logged_);
+  SignedRows changes = binder.bind_net_changes(source);
   set_row_counts(query);
   std::vector<Expression> columns;
   std::vector<size_t> key_indexes;

@@ -12,7 +12,7 @@ namespace mpp {
 class ViewChanges {
  public:
   // `target` is the base of the MaintenanceScope. Both arguments must outlive this object.
-  ViewChanges(const DerivedTable& view, const DistributedSnapshot& target);
+  ViewChanges(const DerivedTable& view, const DistributedSnapshot& target, bool may_read_log);
 
   [[nodiscard]] bool is_empty() const;
 
@@ -23,13 +23,15 @@ class ViewChanges {
   bool disable_copies() { return std::exchange(may_read_copies_, false); }
 
  private:
+  void count_changed_rows();
   [[nodiscard]] bool has_changes(Oid source_oid) const;
   void set_row_counts(BoundQuery& query) const;
   void list_changed_keys(const ViewDefinition& definition, size_t source_index);
 
   const DerivedTable& view_;
   const DistributedSnapshot& target_;
-  const std::map<Oid, uint64_t> member_row_counts_;
+  LoggedViewChanges logged_;
+  std::map<Oid, uint64_t> member_row_counts_;
   std::vector<ChangeHandling> handlings_;
   ChangeFilters filters_;
   bool may_read_copies_ = false;

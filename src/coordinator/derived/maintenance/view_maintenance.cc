@@ -160,9 +160,10 @@ void copy_view_rows(const DerivedTable& view, const DerivedTable& target) {
   });
 }
 
-uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base) {
+uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base,
+                      bool may_read_log) {
   open_view_streams(view);
-  ViewChanges changes(view, new_base);
+  ViewChanges changes(view, new_base, may_read_log);
   if (changes.is_empty()) return 0;
   const auto bind_changes = std::bind_front(&ViewChanges::bind_rows, &changes);
   if (get_view_definition(view.object_oid)->sources.size() == 1)

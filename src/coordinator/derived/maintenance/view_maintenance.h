@@ -14,7 +14,8 @@ void copy_view_rows(const DerivedTable& view, const DerivedTable& target);
 
 // Applies the changes of the sources between view.base and `new_base`. Returns the number of
 // inserted and deleted rows. This and the next function can throw kReplicatedViewTooLarge.
-uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base);
+uint64_t advance_view(const DerivedTable& view, const DistributedSnapshot& new_base,
+                      bool may_read_log);
 
 // Adds or subtracts the rows of `change`, which view.sources already reflect. Throws
 // kFeatureNotSupported if the view joins their source with itself.

@@ -6,6 +6,7 @@
 #include "coordinator/derived_catalog/derived_activity.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/evaluation_error.h"
+#include "coordinator/query/executor/pending_groups.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/executor/speculative_run.h"
 #include "coordinator/query/node_assignment.h"
@@ -111,7 +112,7 @@ void ScanPlanner::add_locator_filter() {
   root.output_columns = columns;
 }
 
-void ScanPlanner::optimize_plan() {
+std::vector<DerivedTable> ScanPlanner::optimize_plan() {
   options_.is_result_stored = destination_ != nullptr;
   // A second run would draw other random values in a PostgreSQL source.
   const bool can_run_again =
@@ -124,7 +125,8 @@ void ScanPlanner::optimize_plan() {
   if (!is_repeatable()) options_.broadcast_history = nullptr;
   bound_.has_security_barrier_view |=
       call_postgres([&] { return has_row_barrier(scan_.get_executor()); });
-  optimize_bound_query(bound_, scan_.get_executor().es_snapshot, options_);
+  std::vector<DerivedTable> ungrouped_views =
+      optimize_bound_query(bound_, scan_.get_executor().es_snapshot, options_);
   if (std::ranges::any_of(bound_.tables, &BoundTable::has_hidden_rows)) hidden_row_scope_.emplace();
   restart_risk_ = find_restart_risk(bound_.plan, bound_.derived_tables);
   // The filters of a plain table scan run in PostgreSQL's order.
@@ -132,6 +134,16 @@ void ScanPlanner::optimize_plan() {
                     (bound_.has_value_order || scan_.get_repetition_filters() != NIL ||
                      has_speculative_errors(bound_.plan, may_stop_early(),
                                             destination_ && destination_->may_discard_rows()));
+  return ungrouped_views;
+}
+
+bool ScanPlanner::try_aggregate_pending_rows(std::span<const DerivedTable> views) {
+  bool has_groups = false;
+  for (const DerivedTable& view : views) {
+    if (!options_.is_only_explained && aggregated_view_oids_.insert(view.object_oid).second)
+      has_groups |= aggregate_pending_rows(view, scan_.get_executor().es_snapshot);
+  }
+  return has_groups;
 }
 
 std::optional<Error> ScanPlanner::prepare_plan() {
@@ -152,7 +164,7 @@ std::optional<Error> ScanPlanner::prepare_plan() {
     bound_ = bind_plan();
   }
   add_locator_filter();
-  optimize_plan();
+  if (try_aggregate_pending_rows(optimize_plan())) return prepare_plan();
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
   }

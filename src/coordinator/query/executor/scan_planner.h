@@ -2,9 +2,11 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "coordinator/cluster/shared/query_history.h"
+#include "coordinator/derived_catalog/derived_table.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/executor/postgres_inputs.h"
 #include "coordinator/query/executor/row_destination.h"
@@ -67,13 +69,17 @@ class ScanPlanner {
   [[nodiscard]] bool needs_repeatable_order() const;
   BoundQuery bind_plan();
   void add_locator_filter();
-  void optimize_plan();
+  // Returns the result of optimize_bound_query().
+  std::vector<DerivedTable> optimize_plan();
+  // Returns whether the query should be optimized again.
+  bool try_aggregate_pending_rows(std::span<const DerivedTable> views);
 
   const ScanDescription& scan_;
   SlotConverter& converter_;
   PostgresInputs& inputs_;
   OptimizerOptions options_;
   bool avoids_derived_tables_ = false;
+  std::set<Oid> aggregated_view_oids_;
   // Its plan is moved to `plan_`.
   BoundQuery bound_;
   std::optional<HiddenRowScope> hidden_row_scope_;

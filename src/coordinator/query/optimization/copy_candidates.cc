@@ -1,7 +1,9 @@
 #include "coordinator/query/optimization/copy_candidates.h"
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/derived_catalog/derived_activity.h"
+#include "coordinator/derived_catalog/logged_changes.h"
 #include "coordinator/query/binder/snapshot_constraints.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "execution/scan/partitioned_tables.h"
@@ -46,25 +48,31 @@ uint32_t add_table(BoundQuery& bound, BoundTable table) {
   return bound.tables.size() - 1;
 }
 
-// Partitions with the same columns share a scan.
+// Partitions with the same columns share a change scan. Each one in `logged` has its own log scan.
 std::vector<ScanOperator> make_change_scans(const DerivedTable& table, const DerivedSource& source,
-                                            BoundQuery& bound) {
+                                            BoundQuery& bound,
+                                            const std::optional<LoggedChanges>& logged) {
   const auto list_fields = [](const ScanColumn& column) {
     return std::tie(column.schema.column_number, column.schema.type, column.schema.missing_value);
   };
   std::vector<ScanOperator> scans;
   for (const auto& [member_oid, storage_id, column_numbers] : source.members) {
+    // A copy needs a scan even without changes.
+    if (logged && (logged->empty() ? !scans.empty() : !logged->contains(storage_id))) continue;
     ScanOperator scan = make_scan(storage_id, list_member_columns(table, member_oid));
-    scan.is_replicated = describe_locked_table(member_oid)->placement == Placement::kReplicated;
+    scan.is_replicated =
+        !logged && describe_locked_table(member_oid)->placement == Placement::kReplicated;
     const auto similar = std::ranges::find_if(scans, [&](const ScanOperator& other) {
       return scan.is_replicated == other.is_replicated &&
              std::ranges::equal(scan.columns, other.columns, {}, list_fields, list_fields);
     });
-    if (similar != scans.end()) {
+    if (similar != scans.end() && !logged) {
       add_scanned_partition(*similar, storage_id);
       continue;
     }
     scan.versions = {table.base, bound.copied_versions.to_snapshot};
+    if (logged)
+      scan.versions.log_selection = logged->empty() ? LogSelection() : logged->at(storage_id);
     scan.table_index =
         add_table(bound, {.relation_oid = member_oid,
                           .named_oid = source.table_oid,
@@ -78,7 +86,7 @@ std::vector<ScanOperator> make_change_scans(const DerivedTable& table, const Der
 }  // namespace
 
 std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound,
-                                                     Snapshot snapshot) {
+                                                     Snapshot snapshot, bool may_read_log) {
   const auto reject_copy = [&](const char* reason) {
     bound.derived_tables.record_rejection(table.object_oid, reason);
     return std::nullopt;
@@ -102,7 +110,13 @@ std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, 
   }
   if (copy.sources.empty()) return reject_copy("the query reads past rows");
 
-  copy.change_scans = make_change_scans(table, source, bound);
+  std::optional<LoggedChanges> logged;
+  if (may_read_log && bound.copied_versions.is_current()) {
+    logged = select_logged_changes(source, table.copy.source_columns, table.base,
+                                   make_read_context(snapshot));
+  }
+  if (logged) copy.pending_row_count = static_cast<double>(count_logged_rows(*logged));
+  copy.change_scans = make_change_scans(table, source, bound, logged);
   if (std::ranges::adjacent_find(copy.change_scans, std::not_equal_to(),
                                  &ScanOperator::is_replicated) != copy.change_scans.end()) {
     return reject_copy("only some partitions are replicated");

@@ -10,6 +10,6 @@ namespace mpp {
 // tables that it reads instead. Records a rejection and returns nullopt if no scan may use it.
 // Throws Error or PostgresError.
 std::optional<CopyCandidate> describe_copy_candidate(const DerivedTable& table, BoundQuery& bound,
-                                                     Snapshot snapshot);
+                                                     Snapshot snapshot, bool may_read_log);
 
 }  // namespace mpp

@@ -4,6 +4,7 @@
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/derived_catalog/derived_lookup.h"
 #include "coordinator/derived_catalog/state_rows.h"
 #include "coordinator/query/binder/table_statistics.h"
@@ -52,7 +53,8 @@ std::vector<Oid> list_replaceable_tables(BoundQuery& bound, std::vector<Oid>& pr
 // Returns the candidates' derived tables.
 std::vector<DerivedTable> list_derived_candidates(
     BoundQuery& bound, std::span<const Oid> source_oids, Snapshot snapshot,
-    const OptimizerOptions& options, std::vector<TableInfo>& infos, DerivedCandidates& candidates) {
+    const OptimizerOptions& options, std::vector<TableInfo>& infos, DerivedCandidates& candidates,
+    std::set<Oid>& ungrouped_view_oids) {
   DerivedTableCandidates tables = list_usable_derived_tables(source_oids, snapshot);
   for (const UnusableDerivedTable& table : tables.rejected) {
     bound.derived_tables.record_rejection(table.object_oid, table.reason);
@@ -68,10 +70,11 @@ std::vector<DerivedTable> list_derived_candidates(
   }
   candidates.is_forced = is_view_rewrite_forced();
   if (bound.copied_versions.is_current())
-    add_view_candidates(usable_tables, options, {bound, snapshot, infos, candidates});
+    add_view_candidates(usable_tables, options,
+                        {bound, snapshot, infos, candidates, ungrouped_view_oids});
   for (const DerivedTable& table : usable_tables) {
     if (table.kind != DerivedKind::kCopy) continue;
-    if (auto copy = describe_copy_candidate(table, bound, snapshot))
+    if (auto copy = describe_copy_candidate(table, bound, snapshot, !options.avoids_change_log))
       candidates.copies.push_back(std::move(*copy));
   }
   // A copy is planned with the statistics of its source.
@@ -95,7 +98,9 @@ void release_pruned_partitions(std::vector<Oid> pruned_oids, std::span<const Der
 
 }  // namespace
 
-void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options) {
+std::vector<DerivedTable> optimize_bound_query(BoundQuery& bound, Snapshot snapshot,
+                                               OptimizerOptions options) {
+  options.avoids_change_log |= !is_change_log_enabled();
   OptimizerInput input{.options = options,
                        .node_count = get_node_count(),
                        .can_all_nodes_read_replicated_tables =
@@ -108,16 +113,23 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
   std::vector<Oid> pruned_oids;
+  std::set<Oid> ungrouped_view_oids;
   std::vector<DerivedTable> derived_tables;
   if (options.may_read_derived_tables && snapshot != InvalidSnapshot &&
       snapshot->snapshot_type == SNAPSHOT_MVCC) {
-    derived_tables = list_derived_candidates(bound, list_replaceable_tables(bound, pruned_oids),
-                                             snapshot, options, input.tables, candidates);
+    derived_tables =
+        list_derived_candidates(bound, list_replaceable_tables(bound, pruned_oids), snapshot,
+                                options, input.tables, candidates, ungrouped_view_oids);
   }
   const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
   input.estimator = estimator.get();
   bound.plan = optimize_plan(std::move(bound.plan), input, candidates, bound.derived_tables);
   release_pruned_partitions(std::move(pruned_oids), derived_tables, bound.derived_tables);
+  std::erase_if(derived_tables, [&](const DerivedTable& table) {
+    return !ungrouped_view_oids.contains(table.object_oid) ||
+           !bound.derived_tables.used_ids.contains(table.object_oid);
+  });
+  return derived_tables;
 }
 
 }  // namespace mpp

@@ -2,8 +2,9 @@
 
 #include "coordinator/analysis/view_dependence.h"
 #include "coordinator/catalog/row_visibility.h"
-#include "coordinator/cluster/shared/shared_change_log.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/derived_catalog/derived_activity.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/binder/snapshot_constraints.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/view_definition/view_binding.h"
@@ -82,11 +83,20 @@ void extend_copy_sources(const BoundQuery& bound, uint32_t table_index,
 
 SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& context,
                           QueryPlan& plan, OptimizerInput& input) {
-  const auto& [bound, snapshot, infos, candidates] = context;
+  const auto& [bound, snapshot, infos, candidates, ungrouped_view_oids] = context;
   const std::vector<Oid> dimension_oids =
       list_dimensions(*get_view_pattern(view.object_oid), bound, infos);
   ViewBinder binder(plan, bound.tables, view);
-  if (!input.options.avoids_change_log && is_change_log_enabled()) binder.use_change_log(snapshot);
+  const bool may_use_groups =
+      !input.options.avoids_change_log && is_replicated_table(view.storage_oid);
+  bool needs_groups = input.options.joins_dimension_changes;
+  if (!input.options.avoids_change_log) {
+    const TransactionContext reader = make_read_context(snapshot);
+    std::optional<LoggedViewChanges> changes =
+        may_use_groups ? select_grouped_changes(view, reader) : std::nullopt;
+    needs_groups &= !changes;
+    binder.use_logged_changes(changes ? std::move(*changes) : select_view_changes(view, reader));
+  }
   SignedRows rows = binder.bind_current_rows(
       input.options.joins_dimension_changes ? std::span<const Oid>() : dimension_oids);
   describe_new_tables(bound, snapshot, infos);
@@ -100,12 +110,14 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
     table.has_hidden_rows = has_hidden_values || (table.has_hidden_rows && !is_storage);
     if (has_hidden_values && is_storage) infos[index].column_statistics.clear();
     if (table.versions.from_snapshot && !table.versions.log_selection) {
+      needs_groups |= infos[index].placement != Placement::kReplicated;
       const uint64_t row_count = contains(dimension_oids, table.named_oid) ? 0 : pending_count;
       infos[index].row_count = std::max(static_cast<double>(row_count), kMinPendingRowCount);
     }
     input.tables.push_back(infos[index]);
     extend_copy_sources(bound, index, candidates.copies);
   }
+  if (may_use_groups && needs_groups) ungrouped_view_oids.insert(view.object_oid);
   return rows;
 }
 

@@ -2,6 +2,8 @@
 
 // Describes incremental views to the optimizer. Functions throw Error or PostgresError.
 
+#include <set>
+
 #include "coordinator/derived_catalog/derived_table.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "planner/derived/derived_candidates.h"
@@ -15,6 +17,8 @@ struct ViewBindingContext {
   // One for each of bound.tables.
   std::vector<TableInfo>& infos;
   DerivedCandidates& candidates;
+  // The replicated views whose pending rows one node cannot read or join.
+  std::set<Oid>& ungrouped_view_oids;
 };
 
 ScannedRelation describe_scanned_relation(const BoundTable& table, Snapshot snapshot);

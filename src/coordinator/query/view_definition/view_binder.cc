@@ -2,7 +2,6 @@
 
 #include "common/fault_point.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/view_definition/view_binding.h"
@@ -42,23 +41,7 @@ bool may_source_have_changed(const DerivedTable& view, Oid source_oid) {
   });
 }
 
-// A view may name a source several times.
-std::vector<ColumnNumber> list_read_columns(const ViewDefinition& definition, Oid source_oid) {
-  std::vector<ColumnNumber> numbers;
-  for (const ViewSource& source : definition.sources) {
-    if (source.relation_id != source_oid) continue;
-    for (const ScanColumn& column : source.columns) numbers.push_back(column.schema.column_number);
-  }
-  return numbers;
-}
-
 }  // namespace
-
-void open_view_streams(const DerivedTable& view) {
-  const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
-  for (const DerivedSource& source : view.sources)
-    open_log_streams(source, list_read_columns(*definition, source.table_oid));
-}
 
 const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid) {
   return std::ranges::find(view.sources, source_oid, &DerivedSource::table_oid)->members;
@@ -78,15 +61,6 @@ ViewBinder::ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const D
   member_change_ = &change;
 }
 
-void ViewBinder::use_change_log(Snapshot reader) {
-  const TransactionContext context = make_read_context(reader);
-  for (const DerivedSource& source : view_.sources) {
-    if (std::optional<LoggedChanges> changes = select_logged_changes(
-            view_, source, list_read_columns(*definition_, source.table_oid), context))
-      logged_changes_[source.table_oid] = std::move(*changes);
-  }
-}
-
 SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions versions) {
   VersionRange range{.to_snapshot = versions == SourceVersions::kBase ? view_.base : target_};
   const bool has_sign = versions == SourceVersions::kChanges;
@@ -94,11 +68,11 @@ SignedRows ViewBinder::scan_source(const ViewSource& source, SourceVersions vers
   const std::vector<SourceMember>& members = has_sign && member_change_ != nullptr
                                                  ? member_change_->source.members
                                                  : get_members(view_, source.relation_id);
-  const auto logged = has_sign ? logged_changes_.find(source.relation_id) : logged_changes_.end();
+  const auto logged = has_sign ? logged_.sources.find(source.relation_id) : logged_.sources.end();
   std::vector<SignedRows> scans;
   const auto reference_id = static_cast<uint32_t>(tables_.size());
   for (const SourceMember& member : members) {
-    if (logged != logged_changes_.end()) {
+    if (logged != logged_.sources.end()) {
       const auto selection = logged->second.find(member.storage_id);
       if (selection == logged->second.end()) continue;
       range.log_selection = selection->second;
@@ -168,24 +142,34 @@ SignedRows ViewBinder::bind_net_changes(const ViewSource& source) {
   return net_changes(plan_, scan_source(source, SourceVersions::kChanges));
 }
 
-SignedRows ViewBinder::bind_stored_rows() {
+SignedRows ViewBinder::bind_stored_rows() { return scan_storage_table({}); }
+
+SignedRows ViewBinder::scan_storage_table(VersionRange versions) {
   BoundTable table{view_.storage_oid, view_.storage_oid, view_.name};
+  table.versions = std::move(versions);
   table.columns.resize(definition_->columns.size());
   std::iota(table.columns.begin(), table.columns.end(), 1);
   return scan_table(plan_, tables_, std::move(table));
 }
 
-SignedRows ViewBinder::bind_current_rows(std::span<const Oid> unchanged_oids) {
-  hit_fault_point("view_before_binding");
+std::vector<SignedRows> ViewBinder::bind_pending_terms(std::span<const Oid> unchanged_oids) {
   std::vector<ChangeHandling> handlings = choose_handlings(unchanged_oids);
   for (size_t index = 0; index < handlings.size(); ++index) {
     const Oid source_oid = definition_->sources[index].relation_id;
-    const auto logged = logged_changes_.find(source_oid);
-    if (logged != logged_changes_.end() ? logged->second.empty()
+    const auto logged = logged_.sources.find(source_oid);
+    if (logged != logged_.sources.end() ? logged->second.empty()
                                         : !may_source_have_changed(view_, source_oid))
       handlings[index] = ChangeHandling::kOmitted;
   }
   std::vector<SignedRows> terms = bind_change_terms(handlings);
+  if (logged_.groups && logged_.groups->row_count > 0)
+    terms.push_back(scan_storage_table({view_.base, target_, logged_.groups}));
+  return terms;
+}
+
+SignedRows ViewBinder::bind_current_rows(std::span<const Oid> unchanged_oids) {
+  hit_fault_point("view_before_binding");
+  std::vector<SignedRows> terms = bind_pending_terms(unchanged_oids);
   if (terms.empty()) return bind_stored_rows();
   terms.insert(terms.begin(), bind_stored_rows());
   return append_signed_rows(plan_, std::move(terms));

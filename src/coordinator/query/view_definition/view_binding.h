@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "coordinator/derived_catalog/derived_table.h"
-#include "coordinator/derived_catalog/logged_changes.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/view_definition/logged_view_changes.h"
 #include "planner/derived/definition/change_terms.h"
 
 namespace mpp {
@@ -17,9 +17,6 @@ std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid);
 
 // Precondition: `source_oid` is a source of `view`.
 const std::vector<SourceMember>& get_members(const DerivedTable& view, Oid source_oid);
-
-// Makes the change log record the columns that `view` reads; see open_log_streams().
-void open_view_streams(const DerivedTable& view);
 
 // Each call adds new columns to `plan`, and one entry per scan to `tables`. The rows are ungrouped;
 // see merge_signed_rows(). It scans the members in view.sources, which must be those of the target.
@@ -34,9 +31,8 @@ class ViewBinder {
   ViewBinder(QueryPlan& plan, std::vector<BoundTable>& tables, const DerivedTable& view,
              const MemberChange& change);
 
-  // Makes the later change terms scan the change log, for each source of which it has all changes
-  // that `reader` sees. Precondition: there is no `target`.
-  void use_change_log(Snapshot reader);
+  // Makes the later terms scan the change log. `changes` must end at the target.
+  void use_logged_changes(LoggedViewChanges changes) { logged_ = std::move(changes); }
 
   // For a build: the sources' rows in the target.
   SignedRows bind_target_rows();
@@ -51,11 +47,14 @@ class ViewBinder {
   // been written since the base. The tables `unchanged_oids` get no join; if one of them has
   // changed in a column that the view reads, the plan raises kViewSourceChanged.
   SignedRows bind_current_rows(std::span<const Oid> unchanged_oids = {});
+  // The same without the stored rows. Returns nothing if no source may have been written.
+  std::vector<SignedRows> bind_pending_terms(std::span<const Oid> unchanged_oids = {});
 
  private:
   [[nodiscard]] std::vector<ChangeHandling> choose_handlings(
       std::span<const Oid> unchanged_oids) const;
   std::vector<SignedRows> bind_change_terms(std::span<const ChangeHandling> handlings);
+  SignedRows scan_storage_table(VersionRange versions);
   SignedRows scan_source(const ViewSource& source, SourceVersions versions);
 
   QueryPlan& plan_;
@@ -64,8 +63,7 @@ class ViewBinder {
   const std::optional<DistributedSnapshot> target_;
   const std::shared_ptr<const ViewDefinition> definition_;
   const MemberChange* member_change_ = nullptr;
-  // By the oid of a source.
-  std::map<Oid, LoggedChanges> logged_changes_;
+  LoggedViewChanges logged_;
 };
 
 }  // namespace mpp

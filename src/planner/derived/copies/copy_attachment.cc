@@ -139,12 +139,17 @@ class CopyAttachment {
     PlanNode root = make_change_scans(stored_scan, copy);
     const std::vector<ColumnId> stored_columns = get_defined_columns(stored_scan);
     for (ColumnId& key : keys) key = root.output_columns[find_column_index(stored_columns, key)];
-    root = move_rows(std::move(root),
-                     {.kind = ExchangeKind::kRepartition,
-                      .keys = std::move(keys),
-                      .senders = {copy.change_scans.front().is_replicated ? kAnyNode : kShardNodes},
-                      .receivers = processes},
-                     table_row_count);
+    const ScanOperator& first_scan = copy.change_scans.front();
+    const std::optional<LogSelection>& logged = first_scan.versions.log_selection;
+    // The receivers read the log themselves if there is only one, or if it has no rows.
+    if (!logged || (logged->row_count > 0 && count_processes(plan_, processes) > 1)) {
+      root = move_rows(std::move(root),
+                       {.kind = ExchangeKind::kRepartition,
+                        .keys = std::move(keys),
+                        .senders = {logged || first_scan.is_replicated ? kAnyNode : kShardNodes},
+                        .receivers = processes},
+                       table_row_count);
+    }
     root.output_columns.erase(root.output_columns.begin() + column_count,
                               root.output_columns.end() - 1);
     return root;
