@@ -8,8 +8,8 @@ import psycopg
 import pytest
 
 from harness import run_mppctl, wait_until
-from harness.derived_storage import list_read_derived_tables
-from harness.explain import explain, iterate_nodes
+from harness.derived_storage import check_stored_rows, list_read_derived_tables
+from harness.explain import explain, find_nodes, iterate_nodes
 from harness.view_oracle import ViewOracle
 
 SETTINGS = {"mpp.enable_view_maintenance": "off"}
@@ -78,18 +78,28 @@ def list_pending_scans(connection, query=REPORT):
 
 
 def check_report(connection, expected_scan=None, query=REPORT):
-    """Compares the view with the tables in one snapshot."""
+    """Compares the view with the tables in one snapshot. `expected_scan` is that before the run."""
     connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET mpp.force_view_rewrite = on")
-    actual = sorted(map(str, connection.execute(query)))
     if expected_scan:
         assert list_pending_scans(connection, query) == {expected_scan}
+    actual = sorted(map(str, connection.execute(query)))
     connection.execute("SET LOCAL mpp.enable_view_rewrite = off")
     assert actual == sorted(map(str, connection.execute(query)))
     connection.execute("COMMIT")
 
 
+def reads_groups(connection):
+    scans = find_nodes(explain(connection, REPORT), "Log Scan")
+    return any(scan["Alias"] == "v" for scan in scans)
+
+
+def insert_bulk_rows(connection):
+    connection.execute("""INSERT INTO sales SELECT (SELECT min(id) FROM sales) - n, n % 7, n, 'bulk'
+                          FROM generate_series(1, 100000) n""")
+
+
 def update_rows(connection):
-    connection.execute("UPDATE sales SET amount = amount + 1 WHERE id % 20 = 1")
+    connection.execute("UPDATE sales SET amount = amount + 1 WHERE id BETWEEN 480 AND 530")
 
 
 def advance_until_log_is_read(connection):
@@ -159,11 +169,99 @@ def test_abort_after_the_votes_is_omitted(cluster, connection):
     check_report(connection, "Log Scan")
 
 
-def test_bulk_change_needs_a_change_scan_until_the_advance(connection):
+def test_first_report_aggregates_a_bulk_change(connection, connect):
     create_view(connection)
-    connection.execute("INSERT INTO sales SELECT -n, 1, 1, 'x' FROM generate_series(1, 100000) n")
-    check_report(connection, "Change Scan")
+    for deleted_id in (5, 6):
+        insert_bulk_rows(connection)
+        old_reader = connect()
+        old_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET mpp.force_view_rewrite = on")
+        old_reader.execute("SELECT 1")
+        update_rows(connection)
+        check_report(connection, "Change Scan")
+        assert reads_groups(connection) and not list_pending_scans(connection)
+        connection.execute(f"DELETE FROM sales WHERE abs(id) = {deleted_id}")
+        check_report(connection, "Log Scan")
+        # The groups have an update that this snapshot does not see.
+        check_report(old_reader)
     advance_until_log_is_read(connection)
+    assert not reads_groups(connection)
+
+
+def test_groups_follow_a_changed_dimension(connection):
+    create_view(connection)
+    # The second update restores the dimension of the base.
+    for region in (9, 1):
+        update_rows(connection)
+        connection.execute(f"UPDATE stores SET region = {region} WHERE store_id = 1")
+        check_report(connection)
+        assert reads_groups(connection) == (region == 9)
+        update_rows(connection)
+        check_report(connection, "Log Scan")
+
+
+def test_groups_do_not_outlive_a_partition(connection):
+    create_tables(connection, "partitioned")
+    connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {REPORT}")
+    insert_bulk_rows(connection)
+    check_report(connection, "Change Scan")
+    assert reads_groups(connection)
+    connection.execute("ALTER TABLE sales DETACH PARTITION low_sales")
+    check_report(connection)
+
+
+def test_failed_aggregation_fails_no_report(connection):
+    create_tables(connection)
+    query = "SELECT store_id, sum(100 / id), max(amount) FROM sales {} GROUP BY 1"
+    connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {query.format('')}")
+    # The row with id 0 has store_id 1.
+    insert_bulk_rows(connection)
+    check_report(connection, "Change Scan", query.format("WHERE store_id = 2"))
+    check_report(connection, "Change Scan", query.format("WHERE store_id = 3"))
+
+
+def test_stalled_aggregation_blocks_no_report(cluster, connection, connect):
+    create_view(connection)
+    insert_bulk_rows(connection)
+    cluster.coordinator.arm_fault("view_before_aggregation", "pause")
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            stalled = pool.submit(check_report, connect())
+            cluster.coordinator.wait_for_fault("view_before_aggregation")
+            check_report(connection, "Change Scan")
+        finally:
+            cluster.coordinator.disarm_all_faults()
+        stalled.result()
+
+
+@pytest.mark.parametrize("layout", ["hashed", "partitioned"])
+def test_copy_reads_and_advances_from_the_log(views: ViewOracle, layout):
+    create_tables(views, layout)
+    views.mpp.execute("CREATE INDEX c ON sales USING mpp_copy (store_id) INCLUDE (amount, note)")
+    query = "SELECT store_id, amount, note, id FROM sales"
+    for index, write in enumerate(WRITES):
+        views.execute(write)
+        for condition in ("", " WHERE store_id = 1"):
+            views.check_query(query + condition, ["c"])
+            assert list_pending_scans(views.mpp, query + condition) == {"Log Scan"}, write
+        if index % 5 == 4:
+            check_stored_rows(views.mpp, "c", query)
+    assert len(find_nodes(explain(views.mpp, query + " WHERE store_id = 1"), "Gather")) == 1
+
+
+def test_node_that_has_evicted_entries(start_cluster):
+    cluster = start_cluster(node_count=1, settings={**SETTINGS, "mpp.memory_limit": "16MB"})
+    connection = cluster.connect()
+    create_view(connection)
+    other_query = "SELECT n % 3, count(*) FROM other GROUP BY 1"
+    connection.execute("CREATE TABLE other (n integer)")
+    connection.execute(f"CREATE MATERIALIZED VIEW w WITH (mpp.incremental) AS {other_query}")
+    connection.execute("INSERT INTO other SELECT generate_series(1, 50000)")
+    for statement in (REPORT, "SELECT mpp.advance_view('v')"):
+        update_rows(connection)
+        check_report(connection, "Log Scan")
+        check_report(connection, query=other_query)
+        connection.execute(statement)
+        check_report(connection)
 
 
 def test_new_view_of_a_new_column(connection):
@@ -184,7 +282,7 @@ def test_new_view_of_a_new_column(connection):
 @pytest.mark.parametrize(
     "statement",
     [
-        "TRUNCATE sales; INSERT INTO sales VALUES (1, 1, 1, 'a')",
+        "TRUNCATE sales; INSERT INTO sales VALUES (500, 1, 1, 'a')",
         "ALTER TABLE sales ALTER id TYPE bigint",
         "VACUUM FULL sales",
         "REFRESH MATERIALIZED VIEW v",
@@ -263,8 +361,8 @@ def test_restarts_and_a_full_log(start_cluster):
     for node in cluster.data_nodes:
         cluster.restart(node)
     check_report(connection, "Log Scan")
-    while list_pending_scans(connection) == {"Log Scan"}:
-        update_rows(connection)
+    for _ in range(100):
+        connection.execute("UPDATE sales SET amount = amount + 1 WHERE id < 300")
     check_report(connection, "Change Scan")
     advance_until_log_is_read(connection)
     cluster.restart(cluster.coordinator)

@@ -160,8 +160,11 @@ def test_choice_by_cost(oracle):
     set_estimated_row_counts(connection, {"orders": 1e8, "accounts": 2e7})
     for query in (JOIN_QUERY, "SELECT count(DISTINCT account_id) FROM orders"):
         assert get_property(connection, query) == "by_account"
-        repartitions = find_nodes(explain(connection, query), "Repartition")
-        assert [node["Senders"] for node in repartitions] == [1]
+        # Only a change scan's rows are relayed, since the log shows that none are pending.
+        for setting, expected_senders in (("off", [1]), ("on", [])):
+            connection.execute(f"SET mpp.enable_change_log = {setting}")
+            repartitions = find_nodes(explain(connection, query), "Repartition")
+            assert [node["Senders"] for node in repartitions] == expected_senders
     assert get_property(connection, "SELECT sum(amount) FROM orders") is None
     assert get_property(connection, "SELECT note FROM orders WHERE code > '1'") is None
     assert get_property(connection, "SELECT code FROM orders WHERE id IN (1, 2)") is None

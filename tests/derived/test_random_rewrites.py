@@ -109,6 +109,7 @@ def test_random_views(oracle, old_reader, seed, max_join_count):
             return f"TABLE {name}"
         return draw_similar_query(generator, views[name])
 
+    oracle.mpp.execute(f"SET mpp.enable_change_log = {seed % 3 != 0}")
     oracle.mpp.execute("SET mpp.force_view_rewrite = on")
     for replacement in NULL_REPLACEMENTS:
         oracle.execute(replacement)

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "common/mutex.h"
-#include "engine/change_log/change_capture.h"
+#include "engine/replication/change_capture.h"
 #include "engine/replication/replication_environment.h"
 #include "engine/replication/write_set.h"
 #include "engine/replication/write_set_tracker.h"

@@ -1,4 +1,4 @@
-#include "engine/change_log/change_capture.h"
+#include "engine/replication/change_capture.h"
 
 #include "common/log.h"
 #include "engine/change_log/changed_rows.h"
