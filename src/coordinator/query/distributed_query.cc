@@ -127,10 +127,10 @@ class RunningQuery final : public DistributedQuery {
                                 node_indexes_.size() >= get_packet_sharing_node_count() &&
                                 estimate_running_query_count() >= kMinSharingQueryCount;
     Urgency urgency = is_read_only ? Urgency::kLowPriority : Urgency::kImmediate;
+    log_delivery_.send_entries(*plan, urgency);
     if (shares_packets) urgency = Urgency::kDelayable;
     registration_.emplace(node_indexes_);
     record_query_dispatch(registration_->get_query_id(), node_indexes_.size());
-    log_delivery_.send_entries(*plan);
     if (!node_indexes_.empty()) {
       measurement_.emplace(registration_->get_query_id(), estimate.shape, node_indexes_.size());
       notify_nodes(node_indexes_,
@@ -197,6 +197,7 @@ class RunningQuery final : public DistributedQuery {
     registration_->check_for_errors();
     const FetchResult result = execution_->fetch(batch);
     if (result == FetchResult::kFinished && measurement_) measurement_->mark_complete();
+    if (result == FetchResult::kFinished) log_delivery_.confirm_delivery();
     return result;
   }
 

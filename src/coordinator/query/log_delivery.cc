@@ -1,6 +1,5 @@
 #include "coordinator/query/log_delivery.h"
 
-#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/cluster/shared/shared_state.h"
 
@@ -11,16 +10,17 @@ LogDelivery::~LogDelivery() {
     log_->forget_deliveries(selection.stream_id, receiver);
 }
 
-void LogDelivery::send_entries(const QueryPlan& plan) {
+void LogDelivery::send_entries(const QueryPlan& plan, Urgency urgency) {
   for (const SharedPlan& shared : plan.shared_plans)
-    send_subtree_entries(shared.root, shared.processes);
-  send_subtree_entries(plan.root, {});
+    send_subtree_entries(shared.root, shared.processes, urgency);
+  send_subtree_entries(plan.root, {}, urgency);
 }
 
-void LogDelivery::send_subtree_entries(const PlanNode& node, std::span<const NodeIndex> processes) {
+void LogDelivery::send_subtree_entries(const PlanNode& node, std::span<const NodeIndex> processes,
+                                       Urgency urgency) {
   const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
   for (const PlanNode& child : node.children)
-    send_subtree_entries(child, exchange != nullptr ? exchange->senders : processes);
+    send_subtree_entries(child, exchange != nullptr ? exchange->senders : processes, urgency);
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
   if (scan == nullptr || !scan->versions.log_selection ||
       scan->versions.log_selection->ranges.empty())
@@ -36,7 +36,7 @@ void LogDelivery::send_subtree_entries(const PlanNode& node, std::span<const Nod
     DeliverLogEntries message =
         log_->list_undelivered_entries(scan->storage_id, selection, receiver);
     deliveries_.emplace_back(selection, receiver);
-    if (!message.entries.empty()) notify_nodes({&node_index, 1}, std::move(message));
+    if (!message.entries.empty()) notify_nodes({&node_index, 1}, std::move(message), urgency);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "coordinator/cluster/session/node_client.h"
 #include "engine/change_log/change_log.h"
 #include "execution/plan.h"
 
@@ -16,15 +17,16 @@ class LogDelivery {
   // have refused this one.
   ~LogDelivery();
 
-  // Must precede StartQuery. Precondition: `plan` has no placeholder. Throws Error or
-  // PostgresError.
-  void send_entries(const QueryPlan& plan);
+  // Must precede a StartQuery that is not more urgent. Precondition: `plan` has no placeholder.
+  // Throws Error or PostgresError.
+  void send_entries(const QueryPlan& plan, Urgency urgency);
   // Called when the query has ended without an error. Any earlier, another session's query could
   // overtake the entries.
   void confirm_delivery();
 
  private:
-  void send_subtree_entries(const PlanNode& node, std::span<const NodeIndex> processes);
+  void send_subtree_entries(const PlanNode& node, std::span<const NodeIndex> processes,
+                            Urgency urgency);
 
   ChangeLog* log_ = nullptr;
   std::vector<std::pair<LogSelection, LogReceiver>> deliveries_;
