@@ -105,8 +105,8 @@ struct QueryEstimate {
   // Returns StartQuery::expected_microseconds.
   [[nodiscard]] uint32_t get_node_microseconds(size_t node_count) const {
     if (get_cluster_version() < kExpectedTimeVersion) return 0;
-    return std::min<int64_t>(request.estimate_node_time(node_count) / std::chrono::microseconds(1),
-                             UINT32_MAX);
+    return std::clamp<int64_t>(
+        request.estimate_node_time(node_count) / std::chrono::microseconds(1), 1, UINT32_MAX);
   }
 
   uint64_t shape;

@@ -15,20 +15,25 @@ constexpr size_t kLong = 4;
 // Beyond this run time, a medium job counts as younger by kSeniorityLossFactor times the excess.
 constexpr TaskClock::duration kMaxSeniorTime = milliseconds(200);
 constexpr int kSeniorityLossFactor = 8;
+// A cold cache or a descheduled thread can demote a short job, which would then wait for the whole
+// queue of its new level. Up to this run time, it counts as older by kDemotedSeniority.
+constexpr TaskClock::duration kMaxDemotedTime = milliseconds(32);
+constexpr TaskClock::duration kDemotedSeniority = std::chrono::seconds(5);
 // From the shortest level to the long one.
 constexpr std::array kWeights = {32, 32, 8, 8, 1};
 // A job that cannot yield, or whose evaluator is paused, delays its level by at most this time.
 constexpr TaskClock::duration kMaxLevelCharge = milliseconds(100);
 
+size_t find_length(TaskClock::duration total_time, size_t thread_count = 1) {
+  const TaskClock::duration run_time = total_time / static_cast<int64_t>(thread_count);
+  return std::ranges::upper_bound(kMaxRunTimes, run_time) - kMaxRunTimes.begin();
+}
+
 }  // namespace
 
 size_t JobQueue::get_level_index(const Job& job) const {
-  const auto find_length = [](TaskClock::duration run_time) -> size_t {
-    return std::ranges::upper_bound(kMaxRunTimes, run_time) - kMaxRunTimes.begin();
-  };
   // A wrong expectation must not confine a job to the small share of the long level.
-  const size_t expected_length =
-      std::min(find_length(job.expected_time_ / static_cast<int64_t>(thread_count_)), kMedium);
+  const size_t expected_length = std::min(find_length(job.expected_time_, thread_count_), kMedium);
   return (kMaxPriority - job.priority_) * kLevelsPerPriority +
          std::max(expected_length, find_length(job.used_time_));
 }
@@ -52,8 +57,11 @@ bool JobQueue::push_job(std::shared_ptr<Job> job, bool is_urgent, TaskClock::tim
   const TaskClock::duration excess_time =
       std::max(job->used_time_, kMaxSeniorTime) - kMaxSeniorTime;
   TaskClock::time_point key = job->start_time_ + kSeniorityLossFactor * excess_time;
+  if (job->expected_time_ > TaskClock::duration::zero() && job->used_time_ < kMaxDemotedTime &&
+      find_length(job->used_time_) > find_length(job->expected_time_, thread_count_))
+    key -= kDemotedSeniority;
   if (level_index % kLevelsPerPriority == kLong) key = now;
-  if (is_urgent) key = {};
+  if (is_urgent) key = TaskClock::time_point::min();
   Level& level = levels_[level_index];
   // A level's virtual time does not lag while it has no job. Otherwise its next job would run ahead
   // of all other levels until it had caught up.

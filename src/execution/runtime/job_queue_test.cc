@@ -94,11 +94,21 @@ TEST_F(JobQueueTest, ShortJobDoesNotQueueBehindOlderJobsThatAreExpectedToBeLonge
 }
 
 TEST_F(JobQueueTest, JobThatExceedsItsExpectedTimeIsDemoted) {
-  const auto underestimated = add_new_job({});
-  run_jobs(1, milliseconds(20));
-  const auto newer = add_new_job({});
-  queue_.add_run_time(*underestimated, milliseconds(20));
+  add_new_job(std::chrono::microseconds(500));
+  run_jobs(2, milliseconds(20));
+  const auto newer = add_new_job(std::chrono::microseconds(500));
   EXPECT_EQ(queue_.pop_job(), newer);
+}
+
+TEST_F(JobQueueTest, DemotedJobGoesFirstInItsNewLevelForALimitedRunTime) {
+  for (const auto& [used_milliseconds, is_first] : {std::pair{20, true}, {40, false}}) {
+    const auto older = add_new_job(milliseconds(100));
+    const auto demoted = std::make_shared<CountingJob>(0, std::chrono::microseconds(500));
+    queue_.add_run_time(*demoted, milliseconds(used_milliseconds));
+    queue_.push_job(demoted, false, now_);
+    EXPECT_EQ(queue_.pop_job(), is_first ? demoted : older);
+    queue_.pop_job();
+  }
 }
 
 TEST_F(JobQueueTest, OverestimatedJobDoesNotStartInTheLongLevel) {
