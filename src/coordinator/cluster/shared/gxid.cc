@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -20,6 +21,12 @@ extern "C" {
 
 namespace mpp {
 namespace {
+
+struct LoggedGxid {
+  Gxid gxid = kInvalidGxid;
+  // The end of a WAL record with this id or a higher one; 0 if the id was already durable.
+  uint64_t record_end = 0;
+};
 
 // Precondition: `xid` is at most 2^31 ids older than `next_xid`, and not newer.
 Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
@@ -72,6 +79,13 @@ bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
   return true;
 }
 
+void make_current_gxid_durable() {
+  flush_gxid(assign_logged_gxid(), [](uint64_t position) {
+    require_replicated(position);
+    return true;
+  });
+}
+
 }  // namespace
 
 std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot) {
@@ -101,24 +115,19 @@ uint64_t insert_empty_wal_record() {
   });
 }
 
-LoggedGxid assign_unique_gxid() {
-  const LoggedGxid logged = assign_logged_gxid();
-  // With a standby, every id is made durable at once. If the standby is lost, a transaction then
-  // fails here, before it takes row locks for a commit that could not succeed.
-  if (!is_gxid_unique(logged.gxid) || is_standby_required()) make_gxid_durable(logged);
-  return logged;
+Gxid assign_unique_gxid() {
+  const Gxid gxid =
+      call_postgres([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
+  if (!is_gxid_unique(gxid)) make_current_gxid_durable();
+  return gxid;
 }
 
 void make_assigned_gxid_unique() {
-  const Gxid gxid = U64FromFullTransactionId(GetTopFullTransactionIdIfAny());
-  if (gxid != kInvalidGxid && !is_gxid_unique(gxid)) make_gxid_durable(assign_logged_gxid());
+  if (TransactionIdIsValid(GetTopTransactionIdIfAny())) assign_unique_gxid();
 }
 
-void make_gxid_durable(LoggedGxid logged) {
-  flush_gxid(logged, [](uint64_t position) {
-    require_replicated(position);
-    return true;
-  });
+void prepare_gxid_for_votes() {
+  if (get_cluster_version() < kGxidBlockVersion) make_current_gxid_durable();
 }
 
 Gxid try_assign_durable_gxid() {
