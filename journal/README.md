@@ -48,6 +48,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The standby coordinator](standby-coordinator.md)
 - [Automatic promotion, and no stale reads](automatic-succession.md)
 - [Witnesses for commit positions](witnesses.md)
+- [One commit register in place of elections and old-disk checks](commit-register.md)
 - [A coordinator and data nodes that are rolled back together](joint-rollback.md)
 - [Costs that grew with the node count](flat-costs.md)
 - [Commits during partial faults](partial-faults.md)
