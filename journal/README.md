@@ -35,6 +35,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The catalog of copies and incremental views](derived-catalog.md)
 - [Maintaining copies and incremental views](view-maintenance.md)
 - [Views on many nodes, changed dimensions, and partitions](view-joins-and-partitions.md)
+- [The change log, and reports on one node](change-log.md)
 - [Reading a copy with its difference](reading-copies.md)
 - [Why copies gained little, and a copy that a join prunes](sorted-copies.md)
 - [Edge cases of copies](copy-edge-cases.md)

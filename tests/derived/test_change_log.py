@@ -199,6 +199,27 @@ def test_groups_follow_a_changed_dimension(connection):
         check_report(connection, "Log Scan")
 
 
+def test_reports_share_the_join_with_a_distributed_table(connection, connect):
+    create_tables(connection)
+    query = "SELECT reason, count(*), sum(amount) FROM sales JOIN claims USING (id) GROUP BY 1"
+    connection.execute("""CREATE TABLE claims (id integer, reason integer);
+                          INSERT INTO claims SELECT n * 3, n % 4 FROM generate_series(1, 300) n""")
+    connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {query}")
+    sessions = [connection, connect()]
+    for session in sessions:
+        session.execute("SET mpp.view_grouping_node_count = 1; SET mpp.force_view_rewrite = on")
+    claim_writes = ["DELETE FROM claims WHERE id < 30", "INSERT INTO claims VALUES (500, 9)"]
+    both_writes = "UPDATE claims SET id = id + 1; UPDATE sales SET amount = id"
+    for write in [*WRITES, *claim_writes, both_writes, WRITES[5]]:
+        sessions[1].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        connection.execute(write)
+        check_report(connection, query=query)
+        plan = explain(connection, query)
+        assert {scan["Alias"] for scan in find_nodes(plan, "Log Scan")} <= {"v"}, write
+        assert [scan["Alias"] for scan in find_nodes(plan, "Scan")] == ["v"], write
+        check_report(sessions[1], query=query)
+
+
 def test_groups_do_not_outlive_a_partition(connection):
     create_tables(connection, "partitioned")
     connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {REPORT}")

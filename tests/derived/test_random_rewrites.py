@@ -110,6 +110,7 @@ def test_random_views(oracle, old_reader, seed, max_join_count):
         return draw_similar_query(generator, views[name])
 
     oracle.mpp.execute(f"SET mpp.enable_change_log = {seed % 3 != 0}")
+    oracle.mpp.execute(f"SET mpp.view_grouping_node_count = {1 if seed % 3 == 1 else 16}")
     oracle.mpp.execute("SET mpp.force_view_rewrite = on")
     for replacement in NULL_REPLACEMENTS:
         oracle.execute(replacement)

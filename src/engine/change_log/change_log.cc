@@ -161,11 +161,16 @@ void ChangeLog::append_groups(StorageId storage_id, PendingGroups groups,
   const std::optional<size_t> slot = find_slot(storage_id);
   if (!slot) return;
   const Stream& stream = streams_[*slot];
-  groups.selection.reset();
-  if (is_storable(rows)) {
-    groups.selection = {
-        stream.id, {{stream.next_sequence, stream.next_sequence + 1}}, rows.row_count};
+  LogSelection selection = std::exchange(groups.selection, {}).value_or(LogSelection{stream.id});
+  if (selection.stream_id != stream.id) return;
+  selection.row_count += rows.row_count;
+  if (is_storable(rows) && selection.row_count <= kMaxSelectedRowCount) {
+    if (selection.ranges.empty() || selection.ranges.back().end != stream.next_sequence)
+      selection.ranges.push_back({stream.next_sequence});
+    selection.ranges.back().end = stream.next_sequence + 1;
+    groups.selection = std::move(selection);
   }
+  if (!groups.selection || groups.first_index == 0) groups.first_index = end_index_;
   const std::string header = serialize(groups);
   if (header.size() > bytes_.size() / kMaxEntryDivisor) return;
   Entry& entry = add_entry(*slot, groups.selection ? header + rows.bytes : header);
@@ -184,7 +189,8 @@ std::optional<PendingGroups> ChangeLog::find_groups(StorageId storage_id, Int128
     if (entry.header_byte_count == 0) break;
     auto groups =
         deserialize<PendingGroups>(read_bytes(entry.byte_offset, entry.header_byte_count));
-    if (groups.base_hash == base_hash) return groups;
+    if (groups.base_hash == base_hash)
+      return groups.first_index >= first_index_ ? std::optional(groups) : std::nullopt;
     index = entry.previous_index;
   }
   return std::nullopt;

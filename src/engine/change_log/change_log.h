@@ -34,6 +34,8 @@ struct PendingGroups {
   DistributedSnapshot target;
   // Nullopt if they were too many, or could not be computed.
   std::optional<LogSelection> selection;
+  // The position of the first selected entry in the log, or 0.
+  uint64_t first_index = 0;
 };
 
 // Contains no pointer but into its `memory`, so both can be in shared memory. Safe for any number
@@ -79,10 +81,11 @@ class ChangeLog {
                                                            const DistributedSnapshot& target,
                                                            FindCommitStatus find_status) const;
 
-  // The stream of a view's storage has one entry for each PendingGroups. Sets groups.selection.
+  // The stream of a view's storage has one entry for each PendingGroups. `groups` are the earlier
+  // ones that `rows` extend, with the new target, or else have an empty selection.
   void append_groups(StorageId storage_id, PendingGroups groups, const CapturedChanges& rows,
                      Clock::time_point now);
-  // Returns the latest groups of that base.
+  // Returns the latest groups of that base, unless some of their rows were evicted.
   [[nodiscard]] std::optional<PendingGroups> find_groups(StorageId storage_id,
                                                          Int128 base_hash) const;
 

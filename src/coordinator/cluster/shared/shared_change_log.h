@@ -11,6 +11,8 @@ namespace mpp {
 ChangeLog* find_change_log();
 // Returns mpp.enable_change_log, which applies only to reading the log.
 bool is_change_log_enabled();
+// Returns mpp.view_grouping_node_count.
+uint32_t get_view_grouping_node_count();
 
 // Called from _PG_init.
 void initialize_change_log();

@@ -142,6 +142,8 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, Sna
       .distribution_columns = descriptor->distribution_columns,
       .row_count = is_joined ? estimate_joined_table_rows(relation) : estimate_table_rows(relation),
       .sort_columns = descriptor->schema.order_by};
+  // Neither the keys nor the statistics describe the rows of a change scan.
+  if (table.versions.from_snapshot) return info;
   // An old snapshot can see the transaction's own row beside a deleted one with the same key.
   // A past snapshot can have NULLs in a column that is now NOT NULL.
   const bool are_keys_unique =

@@ -25,17 +25,19 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::chrono::milliseconds kPollInterval{10};
+constexpr std::chrono::milliseconds kPollInterval{5};
 // A session that is stalled while it aggregates delays the others only this long.
 constexpr std::chrono::seconds kWaitTimeout{3};
 
-QueryPlan plan_groups(const DerivedTable& view, Snapshot snapshot,
-                      const TransactionContext& reader) {
+// Returns null if no source has changed.
+std::shared_ptr<const QueryPlan> plan_groups(const DerivedTable& view, Snapshot snapshot,
+                                             const TransactionContext& reader,
+                                             const LoggedViewChanges& changes) {
   BoundQuery query;
   ViewBinder binder(query.plan, query.tables, view, reader.snapshot);
-  binder.use_logged_changes(select_view_changes(view, reader));
+  binder.use_logged_changes({changes.sources});
   std::vector<SignedRows> terms = binder.bind_pending_terms();
-  if (terms.empty()) throw Error(sqlstate::kLogEntriesMissing, "the view has no pending rows");
+  if (terms.empty()) return nullptr;
   SignedRows groups = merge_signed_rows(query.plan, *get_view_definition(view.object_oid),
                                         append_signed_rows(query.plan, std::move(terms)));
   query.plan.root =
@@ -45,12 +47,13 @@ QueryPlan plan_groups(const DerivedTable& view, Snapshot snapshot,
   query.copied_versions.to_snapshot = reader.snapshot;
   optimize_bound_query(query, snapshot, {.may_read_derived_tables = true});
   avoid_cut_links(query.plan);
-  return std::move(query.plan);
+  return std::make_shared<const QueryPlan>(std::move(query.plan));
 }
 
 CapturedChanges compute_groups(const DerivedTable& view, Snapshot snapshot,
-                               const TransactionContext& reader) {
-  const auto plan = std::make_shared<const QueryPlan>(plan_groups(view, snapshot, reader));
+                               const TransactionContext& reader, const LoggedViewChanges& changes) {
+  const std::shared_ptr<const QueryPlan> plan = plan_groups(view, snapshot, reader, changes);
+  if (plan == nullptr) return {.is_complete = true};
   RowLayout layout = {{kRowIdColumn, TypeId::kInt64}};
   for (const ColumnId column_id : plan->root.output_columns)
     layout.emplace_back(layout.size(), plan->column_types[column_id].id);
@@ -86,7 +89,8 @@ std::optional<bool> check_existing_groups(const DerivedTable& view,
   if (!groups) return std::nullopt;
   // Groups for an older snapshot would replace those that newer queries use.
   if (!groups->selection || !reader.snapshot.is_at_or_after(groups->target)) return false;
-  if (select_changes_after_groups(view, groups->target, reader)) return true;
+  const std::optional<LoggedViewChanges> changes = select_grouped_changes(view, groups, reader);
+  if (changes && !should_extend_groups(view, *changes)) return true;
   return std::nullopt;
 }
 
@@ -105,10 +109,19 @@ void unlock_groups(const DerivedTable& view) {
 void append_groups(ChangeLog& log, const DerivedTable& view, Snapshot snapshot,
                    const TransactionContext& reader) {
   hit_fault_point("view_before_aggregation");
+  std::optional<PendingGroups> groups = find_pending_groups(view);
+  std::optional<LoggedViewChanges> changes = select_grouped_changes(view, groups, reader);
+  if (!changes) {
+    groups = {hash_view_base(view)};
+    changes = select_view_changes(view, reader);
+  }
+  // Other groups only spare a join of few rows.
+  if (changes->sources.size() < view.sources.size()) request_advance(view.object_oid);
   CapturedChanges rows;
-  run_speculatively([&] { rows = compute_groups(view, snapshot, reader); }, is_avoidable_error);
-  log.append_groups(get_view_storage_id(view), {hash_view_base(view), reader.snapshot}, rows,
-                    Clock::now());
+  run_speculatively([&] { rows = compute_groups(view, snapshot, reader, *changes); },
+                    is_avoidable_error);
+  groups.value().target = reader.snapshot;
+  log.append_groups(get_view_storage_id(view), std::move(groups.value()), rows, Clock::now());
 }
 
 }  // namespace
@@ -117,7 +130,6 @@ bool aggregate_pending_rows(const DerivedTable& view, Snapshot snapshot) {
   const TransactionContext reader = make_read_context(snapshot);
   // This fails, for example, if the transaction has written a source.
   if (!select_changes_after_groups(view, reader.snapshot, reader)) return false;
-  request_advance(view.object_oid);
   for (const Clock::time_point deadline = Clock::now() + kWaitTimeout; Clock::now() < deadline;) {
     const bool is_locked = try_lock_groups(view);
     std::optional<bool> has_groups = check_existing_groups(view, reader);

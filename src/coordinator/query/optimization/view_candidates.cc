@@ -90,12 +90,16 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
   const bool may_use_groups =
       !input.options.avoids_change_log && is_replicated_table(view.storage_oid);
   bool needs_groups = input.options.joins_dimension_changes;
+  bool should_group_joins = false;
   if (!input.options.avoids_change_log) {
     const TransactionContext reader = make_read_context(snapshot);
     std::optional<LoggedViewChanges> changes =
-        may_use_groups ? select_grouped_changes(view, reader) : std::nullopt;
+        may_use_groups ? select_grouped_changes(view, find_pending_groups(view), reader)
+                       : std::nullopt;
     needs_groups &= !changes;
-    binder.use_logged_changes(changes ? std::move(*changes) : select_view_changes(view, reader));
+    if (!changes) changes = select_view_changes(view, reader);
+    should_group_joins = may_use_groups && should_extend_groups(view, *changes);
+    binder.use_logged_changes(std::move(*changes));
   }
   SignedRows rows = binder.bind_current_rows(
       input.options.joins_dimension_changes ? std::span<const Oid>() : dimension_oids);
@@ -109,8 +113,9 @@ SignedRows bind_view_rows(const DerivedTable& view, const ViewBindingContext& co
     const bool is_storage = table.relation_oid == view.storage_oid;
     table.has_hidden_rows = has_hidden_values || (table.has_hidden_rows && !is_storage);
     if (has_hidden_values && is_storage) infos[index].column_statistics.clear();
+    if (infos[index].placement != Placement::kReplicated && !table.versions.log_selection)
+      needs_groups |= table.versions.from_snapshot || should_group_joins;
     if (table.versions.from_snapshot && !table.versions.log_selection) {
-      needs_groups |= infos[index].placement != Placement::kReplicated;
       const uint64_t row_count = contains(dimension_oids, table.named_oid) ? 0 : pending_count;
       infos[index].row_count = std::max(static_cast<double>(row_count), kMinPendingRowCount);
     }

@@ -4,12 +4,25 @@
 
 #include "common/serialization.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shared_change_log.h"
+#include "coordinator/derived_catalog/storage_table.h"
 #include "coordinator/query/view_definition/view_binding.h"
 #include "postgres/postgres_objects.h"
 
 namespace mpp {
 namespace {
+
+// With more commits between two queries, hardly any query finds groups that it can use unchanged.
+constexpr uint64_t kMaxExtendingEntryCount = 16;
+
+uint64_t count_entries(const LoggedChanges& changes) {
+  uint64_t entry_count = 0;
+  for (const auto& [storage_id, selection] : changes) {
+    for (const auto& [first, end] : selection.ranges) entry_count += end - first;
+  }
+  return entry_count;
+}
 
 // A view may name a source several times.
 std::vector<ColumnNumber> list_read_columns(const ViewDefinition& definition, Oid source_oid) {
@@ -77,13 +90,26 @@ std::optional<LoggedViewChanges> select_changes_after_groups(const DerivedTable&
 }
 
 std::optional<LoggedViewChanges> select_grouped_changes(const DerivedTable& view,
+                                                        const std::optional<PendingGroups>& groups,
                                                         const TransactionContext& reader) {
-  const std::optional<PendingGroups> groups = find_pending_groups(view);
   if (!groups || !groups->selection) return std::nullopt;
   std::optional<LoggedViewChanges> changes =
       select_changes_after_groups(view, groups->target, reader);
   if (changes) changes->groups = groups->selection;
   return changes;
+}
+
+bool should_extend_groups(const DerivedTable& view, const LoggedViewChanges& changes) {
+  if (get_node_count() < get_view_grouping_node_count()) return false;
+  uint64_t entry_count = 0;
+  for (const auto& [source_oid, logged] : changes.sources) entry_count += count_entries(logged);
+  if (entry_count == 0 || (changes.groups && entry_count > kMaxExtendingEntryCount)) return false;
+  const auto is_distributed = [&](const ViewSource& source) {
+    return !std::ranges::all_of(get_members(view, source.relation_id), is_replicated_table,
+                                &SourceMember::table_oid);
+  };
+  const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
+  return std::ranges::count_if(definition->sources, is_distributed) > 1;
 }
 
 }  // namespace mpp

@@ -4,10 +4,9 @@
 // the preconditions. Functions throw Error or PostgresError.
 
 #include "coordinator/derived_catalog/logged_changes.h"
+#include "engine/change_log/change_log.h"
 
 namespace mpp {
-
-struct PendingGroups;
 
 struct LoggedViewChanges {
   // By oid. A source without an element needs a change scan.
@@ -29,9 +28,13 @@ Int128 hash_view_base(const DerivedTable& view);
 std::optional<LoggedViewChanges> select_changes_after_groups(const DerivedTable& view,
                                                              const DistributedSnapshot& target,
                                                              const TransactionContext& reader);
-// Returns the changes with the latest groups of the view, if `reader` can use those.
+// Returns `groups` and the later changes, if `reader` can use them.
 std::optional<LoggedViewChanges> select_grouped_changes(const DerivedTable& view,
+                                                        const std::optional<PendingGroups>& groups,
                                                         const TransactionContext& reader);
+// Returns whether changes.sources should become groups too, because their terms join a table on all
+// nodes.
+bool should_extend_groups(const DerivedTable& view, const LoggedViewChanges& changes);
 std::optional<PendingGroups> find_pending_groups(const DerivedTable& view);
 StorageId get_view_storage_id(const DerivedTable& view);
 
