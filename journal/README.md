@@ -61,6 +61,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Segment encodings](segment-encodings.md)
 - [The segment cache](segment-cache.md)
 - [Cooperative scans](cooperative-scans.md)
+- [The memory of change scans](change-scan-memory.md)
 - [Tables that grow and age](aging-and-scale.md)
 - [Unique keys and bulk loads](unique-keys-and-loads.md)
 - [Parallel COPY](parallel-copy.md)
@@ -107,6 +108,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Slices on few nodes, and the slowest machine](slice-consolidation.md)
 - [Copies of a hashed dimension on every node](cached-broadcasts.md)
 - [Admission](admission.md)
+- [Small reports beside heavy ones](small-query-isolation.md)
 
 ## Measurements and tests
 
