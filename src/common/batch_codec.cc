@@ -26,6 +26,8 @@ constexpr uint32_t kMinDeduplicatedRowCount = 16;
 constexpr uint32_t kDistinctSampleCount = 48;
 constexpr uint64_t kSlotsPerRow = 4;
 constexpr size_t kPrefetchDistance = 24;
+constexpr size_t kFixedCopyBytes = 48;
+static_assert(std::max(kMaxPrefixLength, kFixedCopyBytes) <= kArrayPaddingBytes);
 
 template <typename T>
 using Words = std::array<int64_t, sizeof(T) / 8>;
@@ -133,12 +135,23 @@ Vector decode_strings(ByteReader& reader, uint32_t count) {
   if (prefix.empty()) std::copy_n(suffix, byte_count, bytes.get());
   Vector vector = make_flat_vector(TypeId::kText, count);
   char* cursor = bytes.get();
-  for (uint32_t index = 0; index < count; suffix += lengths[index++]) {
+  // Copies of a fixed size need no call. They overrun into the next string, or the array's padding.
+  std::array<char, kMaxPrefixLength> padded_prefix{};
+  std::ranges::copy(prefix, padded_prefix.begin());
+  const char* const suffix_end = suffix + byte_count;
+  std::string_view* strings = vector.get_values<std::string_view>();
+  for (const size_t length : std::span(lengths.get(), count)) {
     if (!prefix.empty()) {
-      copy_string_bytes({suffix, lengths[index]}, copy_string_bytes(prefix, cursor));
+      std::memcpy(cursor, padded_prefix.data(), padded_prefix.size());
+      if (length <= kFixedCopyBytes && suffix_end - suffix >= ptrdiff_t{kFixedCopyBytes}) {
+        std::memcpy(cursor + prefix.size(), suffix, kFixedCopyBytes);
+      } else {
+        copy_string_bytes({suffix, length}, cursor + prefix.size());
+      }
     }
-    vector.get_values<std::string_view>()[index] = {cursor, prefix.size() + lengths[index]};
-    cursor += prefix.size() + lengths[index];
+    *strings++ = {cursor, prefix.size() + length};
+    cursor += prefix.size() + length;
+    suffix += length;
   }
   vector.string_owner = bytes;
   return vector;

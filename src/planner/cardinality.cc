@@ -28,7 +28,8 @@ bool is_inequality(const Expression& filter) {
 
 // Returns whether the function maps many values to one, as date_trunc, extract and substr do.
 bool is_bucketing_function(std::string_view name) {
-  constexpr std::string_view kNameParts[] = {"trunc", "extract", "_part", "substr", "mod"};
+  constexpr std::string_view kNameParts[] = {"trunc", "extract",    "_part",       "substr",
+                                             "mod",   "stamp_date", "stamptz_date"};
   return std::ranges::any_of(kNameParts, [&](auto part) { return name.find(part) != name.npos; });
 }
 

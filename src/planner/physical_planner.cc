@@ -217,8 +217,10 @@ class PhysicalPlanner {
       return propose_row_limit(subplan.node);
     }
     // One key with enough values spreads the rows, is cheaper to hash, and suits later operators.
+    // If it is a string, each of its values goes to only one receiver, once per message.
     const auto get_rank = [&](ColumnId key) {
       return std::tuple(can_spread_rows(key), contains(preferred_keys, key),
+                        get_physical_type(plan_.column_types[key].id) == PhysicalType::kString,
                         estimator_.get_column(key).distinct_count);
     };
     const auto best_key = std::ranges::max_element(keys, {}, get_rank);

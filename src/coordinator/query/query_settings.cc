@@ -34,6 +34,7 @@ constexpr config_enum_entry kAutomaticSwitchValues[] = {
 bool enable_early_subqueries = true;
 bool enable_query_pushdown = true;
 bool enable_cached_broadcasts = true;
+bool enable_distinct_branches = true;
 bool enable_percentile_selection = true;
 bool enable_view_rewrite = true;
 bool force_view_rewrite = false;
@@ -73,6 +74,10 @@ void define_query_settings() {
       "Lets the data nodes keep copies of small partitioned tables.",
       "A join that recurs while its table is unchanged then needs no exchange.",
       &enable_cached_broadcasts, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("mpp.enable_distinct_branches",
+                           "Lets an aggregation read its input once for each DISTINCT argument.",
+                           nullptr, &enable_distinct_branches, true, PGC_USERSET, GUC_EXPLAIN,
+                           nullptr, nullptr, nullptr);
   DefineCustomBoolVariable("mpp.enable_percentile_selection",
                            "Finds the exact percentiles of groups without sorting the rows.",
                            nullptr, &enable_percentile_selection, true, PGC_USERSET, GUC_EXPLAIN,
@@ -122,6 +127,8 @@ bool are_early_subqueries_enabled() { return enable_early_subqueries; }
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 
 bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts && is_join_cache_enabled(); }
+
+bool are_distinct_branches_enabled() { return enable_distinct_branches; }
 
 bool is_percentile_selection_enabled() { return enable_percentile_selection; }
 

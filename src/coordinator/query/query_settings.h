@@ -18,6 +18,9 @@ bool are_early_subqueries_enabled();
 // mpp.enable_cached_broadcasts and mpp.enable_join_cache: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 
+// mpp.enable_distinct_branches: see planner/distinct_branches.h.
+bool are_distinct_branches_enabled();
+
 // mpp.enable_percentile_selection: whether plans may have AggregateFunction::kPercentile.
 bool is_percentile_selection_enabled();
 

@@ -305,8 +305,8 @@ TEST(Aggregate, KeepsManyGroupsWhileKeysAscendOrDescend) {
   }
 }
 
-// The keys outgrow 32 bits, and then one word, while they are appended. The last case has more rows
-// than are ever appended.
+// The keys outgrow 32 bits, and then one word, while they are appended. The last case has a million
+// rows.
 TEST(Aggregate, RemovesDuplicatesOfMostlyDistinctKeys) {
   for (const auto& [batch_count, late_shift] : {std::pair(20, 0), {20, 20}, {20, 40}, {540, 0}}) {
     std::mt19937_64 random(1);
@@ -324,6 +324,30 @@ TEST(Aggregate, RemovesDuplicatesOfMostlyDistinctKeys) {
                        kBatchRowCount});
     }
     fixture.expect_correct_output(input, fixture.run_blocking(input, batch_count < 100 ? 2 : 1));
+  }
+}
+
+// The keys are sorted several times while they arrive. With the most, a table takes over.
+TEST(Aggregate, RemovesDuplicatesOfMillionsOfKeys) {
+  for (const uint64_t key_count : {100'000, 600'000, 2'200'000}) {
+    AggregationFixture fixture({TypeId::kInt64}, 1, kNoLimit);
+    std::vector<Batch> input(3300);
+    for (uint64_t first_row = 0; Batch& batch : input) {
+      batch = {{generate_vector<int64_t>(
+                   TypeId::kInt64, kBatchRowCount,
+                   [=](size_t row) { return (first_row + row) * 7919 % key_count * 1009; })},
+               kBatchRowCount};
+      first_row += kBatchRowCount;
+    }
+    std::vector<bool> is_returned(key_count);
+    for (const Batch& batch : fixture.run_blocking(input, 1)) {
+      for (uint32_t row = 0; row < batch.row_count; ++row) {
+        const int64_t key = batch.columns[0].get_values<int64_t>()[row];
+        ASSERT_FALSE(key % 1009 != 0 || is_returned.at(key / 1009));
+        is_returned[key / 1009] = true;
+      }
+    }
+    EXPECT_EQ(std::ranges::count(is_returned, true), key_count);
   }
 }
 

@@ -38,7 +38,14 @@ constexpr uint32_t kSpareBitCount = 8;
 // more than finding an existing one, and it takes longer per key the more there are.
 constexpr uint32_t kMinGroupCountToAppend = 1 << 11;
 constexpr uint32_t kMinBitCountToAppend = 22;
-constexpr uint64_t kMaxRowCountToAppend = 1 << 20;
+constexpr uint64_t kMaxRowCountToStartAppending = 1 << 18;
+// Appended keys are sorted when there are this many, and kAppendedKeysPerGroup per distinct one.
+constexpr uint64_t kMinSortedKeyCount = 1 << 21;
+constexpr uint64_t kAppendedKeysPerGroup = 3;
+// Appending then continues with a group count in this range. Below it a hash table stays in the
+// cache; above it one sort would take too long.
+constexpr uint32_t kMinGroupCountToContinue = 1 << 18;
+constexpr uint32_t kMaxGroupCountToContinue = 1 << 21;
 
 // A field takes the declared range of its part if that costs few bits, which saves computing the
 // true range of each batch.
@@ -90,7 +97,7 @@ Word* extend_keys(UninitializedVector<Word>& keys, size_t count) {
   if (size > keys.capacity()) {
     // Copying exceeds the cache, so the capacity grows faster than that of resize().
     UninitializedVector<Word> larger;
-    larger.reserve(std::max<size_t>(size, std::min(4 * size, kMaxRowCountToAppend * 5 / 4)));
+    larger.reserve(std::max(size * 3 / 2, std::min(4 * size, kMinSortedKeyCount * 9 / 8)));
     larger.resize(keys.size());
     std::ranges::copy(keys, larger.begin());
     keys = std::move(larger);
@@ -538,7 +545,7 @@ void GroupIndex::remove_duplicates() {
     keys_.resize(group_count_);
     group_count_ = sort_distinct_keys(std::span(narrow_keys), keys_.data());
   }
-  keys_.resize(group_count_);
+  keys_.resize(distinct_group_count_ = group_count_);
 }
 
 void GroupIndex::widen_appended_keys() {
@@ -555,13 +562,19 @@ void GroupIndex::stop_appending() {
 
 // Starts appending at most once, after the first groups have shown that few keys repeat.
 void GroupIndex::update_appending() {
-  if (is_appending() && input_row_count_ > kMaxRowCountToAppend) {
-    stop_appending();
+  if (is_appending()) {
+    if (group_count_ < std::max(kMinSortedKeyCount, kAppendedKeysPerGroup * distinct_group_count_))
+      return;
+    remove_duplicates();
+    if (group_count_ < kMinGroupCountToContinue || group_count_ > kMaxGroupCountToContinue ||
+        choose_lookup() != Lookup::kHashTable) {
+      stop_appending();
+    }
   } else if (are_duplicates_allowed_ && group_count_ >= kMinGroupCountToAppend &&
              total_bit_count_ >= kMinBitCountToAppend) {
     are_duplicates_allowed_ = false;
     if (word_count_ == 1 &&
-        input_row_count_ <= std::min(kMaxRowCountToAppend / 4, 2 * uint64_t{group_count_})) {
+        input_row_count_ <= std::min(kMaxRowCountToStartAppending, 2 * uint64_t{group_count_})) {
       release_lookup_table();
       lookup_ = Lookup::kAppend;
     }

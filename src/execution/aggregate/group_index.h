@@ -146,6 +146,8 @@ class GroupIndex {
   uint32_t total_bit_count_ = 0;
   uint32_t group_count_ = 0;
   uint32_t expected_group_count_ = 0;
+  // After the last remove_duplicates().
+  uint32_t distinct_group_count_ = 0;
   uint64_t input_row_count_ = 0;
   // `word_count_` words per group.
   UninitializedVector<uint64_t> keys_;

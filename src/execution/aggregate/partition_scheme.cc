@@ -13,6 +13,12 @@ constexpr uint32_t kBitCount = PartitionedRows::kPartitionBitCount;
 // KeyBits are used if no partition gets more than this many times the mean number of groups.
 constexpr size_t kMaxImbalance = 4;
 
+// An interned key with this many values in the sample selects the partition, unless an integer key
+// has more. A later aggregation by that key then finds few of them at a time. Ids start at 0 and
+// grow, so only their low bits are evenly used.
+constexpr uint32_t kMinPartitioningValueCount = 1 << 12;
+constexpr uint32_t kIdShift = 4;
+
 bool is_string(TypeId type_id) { return get_physical_type(type_id) == PhysicalType::kString; }
 
 Mask extract_partition_indexes(const Vector& key, uint32_t shift) {
@@ -49,6 +55,11 @@ PartitionScheme::PartitionScheme(const Aggregation& aggregation, const Batch& sa
     : aggregation_(aggregation.get_merging_aggregation()),
       interners_(aggregation.key_types.size()),
       is_dense_(is_dense) {
+  uint64_t max_value_count = 0;
+  const auto offer_key = [&](KeyBits bits, uint64_t value_count) {
+    if (value_count > max_value_count) key_bits_ = bits;
+    max_value_count = std::max(max_value_count, value_count);
+  };
   for (size_t index = 0; index < interners_.size(); ++index) {
     TypeId& type_id = aggregation_.key_types[index];
     const Vector& key = sample.columns[index];
@@ -56,9 +67,11 @@ PartitionScheme::PartitionScheme(const Aggregation& aggregation, const Batch& sa
     if (is_string(type_id) || (type_id == TypeId::kUuid && key.layout == Layout::kDictionary)) {
       interners_[index] = std::make_unique<ConcurrentInterner>(type_id);
       type_id = TypeId::kInt64;
+      const uint32_t value_count = key.dictionary ? key.dictionary->row_count : key.row_count;
+      if (value_count >= kMinPartitioningValueCount) offer_key({index, kIdShift}, value_count);
     } else if (is_plain_integer(type_id)) {
       const std::optional<uint32_t> shift = choose_key_shift(key);
-      if (shift && (!key_bits_ || *shift > key_bits_->shift)) key_bits_ = KeyBits{index, *shift};
+      if (shift) offer_key({index, *shift}, uint64_t{1} << (*shift + kBitCount - 1));
     }
   }
 }

@@ -16,6 +16,11 @@ namespace {
 
 // With its padding and its reference count, a block then just fits a size class of the pool.
 constexpr uint32_t kBlockRowCount = kBatchRowCount - 32;
+// The blocks of a large buffer are parts of slabs, which just fit a huge page. Thousands of
+// separate blocks would exhaust the pool's arena, after which all threads wait for its locks and
+// malloc()'s.
+constexpr size_t kSlabWordCount = ((2 << 20) - 1024) / sizeof(uint64_t);
+constexpr size_t kMinSlabbedByteCount = 4 << 20;
 // The hardware prefetcher does not follow one stream of stores per partition.
 constexpr size_t kPrefetchedWordCount = 16;
 // A vector and the smallest blocks of its arrays.
@@ -184,10 +189,21 @@ struct PartitionedRows::Layout {
   }
 };
 
+std::shared_ptr<uint64_t[]> PartitionedRows::allocate_words(size_t count) {
+  if (count > slab_word_count_) {
+    if (count > kSlabWordCount / 8 || get_byte_count() < kMinSlabbedByteCount)
+      return allocate_array<uint64_t>(count);
+    slab_ = allocate_array<uint64_t>(slab_word_count_ = kSlabWordCount);
+  }
+  std::shared_ptr<uint64_t[]> words = slab_;
+  slab_ = {words, words.get() + count};
+  slab_word_count_ -= count;
+  return words;
+}
+
 void PartitionedRows::open_block(uint32_t partition_index) {
   const Block& block = partitions_[partition_index].blocks_.emplace_back(
-      layout_, allocate_array<uint64_t>(size_t{layout_->word_count} * kBlockRowCount),
-      kBlockRowCount);
+      layout_, allocate_words(size_t{layout_->word_count} * kBlockRowCount), kBlockRowCount);
   cursors_[partition_index] = block.words.get();
   ends_[partition_index] = block.words.get() + kBlockRowCount;
   partitions_[partition_index].byte_count_ += layout_->get_block_byte_count();

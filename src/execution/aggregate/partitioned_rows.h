@@ -61,6 +61,7 @@ class PartitionedRows {
   template <typename Visitor>
   void scatter_first_words(std::span<const uint64_t> words, const uint8_t* partition_indexes,
                            Visitor visit_target);
+  std::shared_ptr<uint64_t[]> allocate_words(size_t count);
   void open_block(uint32_t partition_index);
   void close_block(uint32_t partition_index);
 
@@ -69,6 +70,9 @@ class PartitionedRows {
   // The unused part of word 0 in the last block of each partition. Null if that block is closed.
   std::array<uint64_t*, kPartitionCount> cursors_{};
   std::array<uint64_t*, kPartitionCount> ends_{};
+  // The unused end of the allocation from which blocks are taken.
+  std::shared_ptr<uint64_t[]> slab_;
+  size_t slab_word_count_ = 0;
 };
 
 }  // namespace mpp

@@ -29,26 +29,17 @@ constexpr uint64_t kFirstMarginDivisor = 32;
 constexpr uint64_t kLaterMarginDivisor = 1;
 constexpr size_t kMaxUnpartitionedDenseBytes = 4 << 20;
 
-Vector intern_key(const Vector& key, ConcurrentInterner& interner, CodeCache& ids_by_code) {
-  const bool is_constant = key.layout == Layout::kConstant;
-  const Vector rows = is_constant ? slice_rows(key, 0, 1) : key;
-  const std::shared_ptr<uint32_t[]> ids = ids_by_code.map_rows(
-      rows,
-      [&](const Vector& values, uint32_t* output) { interner.intern_values(values, output); });
-  if (is_constant) return make_constant_vector(TypeId::kInt64, int64_t{ids[0]}, key.row_count);
-  Vector result = generate_vector<int64_t>(TypeId::kInt64, key.row_count,
-                                           [input = ids.get()](size_t row) { return input[row]; });
-  result.range = IntegerRange{0, interner.get_id_count() - 1};
-  return result;
-}
-
 }  // namespace
 
 ResultBuffer::ResultBuffer(std::shared_ptr<PartitionScheme> scheme, const Batch& sample,
                            std::optional<IntegerRange> dense_key_range)
     : scheme_(std::move(scheme)),
-      ids_by_code_(scheme_->get_aggregation().key_types.size()),
-      key_ranges_(ids_by_code_.size(), kEmptyRange) {
+      interners_(scheme_->get_aggregation().key_types.size()),
+      key_ranges_(interners_.size(), kEmptyRange) {
+  for (size_t index = 0; index < interners_.size(); ++index) {
+    if (ConcurrentInterner* interner = scheme_->get_interner(index))
+      interners_[index].emplace(*interner);
+  }
   DenseFormat format;
   if (!(dense_key_range || scheme_->is_dense()) || !format.try_add_batch(sample)) return;
   dense_format_ = std::move(format);
@@ -71,8 +62,7 @@ void ResultBuffer::add_results(Batch results) {
   added_row_count_ += results.row_count;
   for (size_t index = 0; index < key_ranges_.size(); ++index) {
     Vector& key = results.columns[index];
-    if (ConcurrentInterner* interner = scheme_->get_interner(index))
-      key = intern_key(key, *interner, ids_by_code_[index]);
+    if (interners_[index]) key = interners_[index]->intern_column(key);
     if (!is_plain_integer(key.type_id)) continue;
     key = decode_dictionary(std::move(key));
     IntegerRange& range = key_ranges_[index];

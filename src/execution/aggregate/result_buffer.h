@@ -9,7 +9,6 @@
 #include "execution/aggregate/dense_table.h"
 #include "execution/aggregate/partition_scheme.h"
 #include "execution/aggregate/partitioned_rows.h"
-#include "execution/containers/code_cache.h"
 
 namespace mpp {
 
@@ -82,7 +81,7 @@ class ResultBuffer {
 
   const std::shared_ptr<PartitionScheme> scheme_;
   // These two are by key. A range covers all rows so far; it is empty unless the key is an integer.
-  std::vector<CodeCache> ids_by_code_;
+  std::vector<std::optional<DictionaryInterner>> interners_;
   std::vector<IntegerRange> key_ranges_;
   // Set while a DenseTable can merge all rows so far.
   std::optional<DenseFormat> dense_format_;

@@ -104,10 +104,14 @@ Batch BatchDetacher::detach_batch(Batch batch) {
   columns_.resize(batch.columns.size());
   row_count_ += batch.row_count;
   for (size_t index = 0; index < batch.columns.size(); ++index) {
-    if (batch.row_count < kBatchRowCount / 8 ||
-        !try_retain_dictionary(batch.columns[index], columns_[index])) {
-      batch.columns[index] = concatenate_column(std::span(&batch, 1), index, batch.row_count);
-    }
+    Vector& column = batch.columns[index];
+    if (batch.row_count >= kBatchRowCount / 8 && try_retain_dictionary(column, columns_[index]))
+      continue;
+    std::optional<Vector> copy;
+    if (column.dictionary && column.dictionary == columns_[index].latest_dictionary.lock())
+      copy = try_concatenate_codes(std::span(&batch, 1), index, batch.row_count);
+    column =
+        copy ? std::move(*copy) : concatenate_column(std::span(&batch, 1), index, batch.row_count);
   }
   return batch;
 }
@@ -116,6 +120,7 @@ bool BatchDetacher::try_retain_dictionary(const Vector& column, ColumnState& sta
   if (column.layout != Layout::kDictionary ||
       column.dictionary->row_count <= kMaxRetainedEntriesPerRow * column.row_count ||
       column.dictionary == state.latest_dictionary.lock()) {
+    state.latest_dictionary = column.dictionary;
     return true;
   }
   if (state.retained_entry_count > kMaxRetainedEntriesPerRow * row_count_) return false;

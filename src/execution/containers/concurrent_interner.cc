@@ -16,6 +16,9 @@ constexpr uint32_t kMaxIdCount = uint32_t{1} << 31;
 constexpr uint32_t kPrefetchDistance = 16;
 // A table is visited for this many rows at a time, whose slots are all prefetched first.
 constexpr size_t kRowsPerPass = 64;
+// Initializing this many entries of a dictionary costs about as much as interning one.
+constexpr uint64_t kEntriesPerRow = 64;
+constexpr uint32_t kRecentCodeCount = 1024;
 
 // The low bits of the hash select the table.
 size_t get_first_slot(uint64_t hash, size_t slot_count) { return hash >> 8 & (slot_count - 1); }
@@ -32,7 +35,7 @@ uint32_t ConcurrentInterner::allocate_id() {
 }
 
 uint32_t ConcurrentInterner::get_null_id() {
-  const MutexLock lock(null_mutex_);
+  const MutexLock lock(mutex_);
   if (!null_id_) null_id_ = allocate_id();
   return *null_id_;
 }
@@ -164,11 +167,77 @@ Vector ConcurrentInterner::get_values() const {
     }
   }
   if (is_string) values.string_owner = arenas;
-  const MutexLock lock(null_mutex_);
+  const MutexLock lock(mutex_);
   if (null_id_) {
     values.nulls = make_mask(id_count, [null_id = *null_id_](size_t id) { return id == null_id; });
   }
   return values;
+}
+
+std::shared_ptr<ConcurrentInterner::Numbers> ConcurrentInterner::share_numbers(
+    const std::shared_ptr<const Vector>& dictionary) {
+  const MutexLock lock(mutex_);
+  std::erase_if(shared_numbers_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [address, weak_numbers] : shared_numbers_) {
+    if (address != dictionary.get()) continue;
+    if (std::shared_ptr<Numbers> numbers = weak_numbers.lock()) return numbers;
+  }
+  const auto numbers = std::make_shared<Numbers>(dictionary->row_count);
+  shared_numbers_.emplace_back(dictionary.get(), numbers);
+  return numbers;
+}
+
+void DictionaryInterner::look_up_codes(const Vector& column, uint32_t* ids) {
+  std::atomic<uint32_t>* numbers = numbers_->data();
+  const uint32_t* codes = column.codes.get();
+  visit_with_prefetch(
+      0, column.row_count, numbers_->size() * sizeof(uint32_t),
+      [=](size_t row) { return numbers + codes[row]; },
+      [=](size_t row) { ids[row] = numbers[codes[row]].load(std::memory_order_acquire) - 1; });
+  std::vector<uint32_t> missing_rows;
+  collect_set_rows(
+      make_mask(column.row_count, [=](size_t row) { return ids[row] == UINT32_MAX; }).get(),
+      column.row_count, missing_rows);
+  if (missing_rows.empty()) return;
+  // A direct-mapped cache removes most repeated codes.
+  std::vector<uint32_t> new_codes(missing_rows.size());
+  std::array<uint32_t, kRecentCodeCount> recent_codes;
+  recent_codes.fill(UINT32_MAX);
+  size_t new_count = 0;
+  for (const uint32_t row : missing_rows) {
+    const uint32_t code = new_codes[new_count] = codes[row];
+    new_count += std::exchange(recent_codes[code % kRecentCodeCount], code) != code ? 1 : 0;
+  }
+  new_codes.resize(new_count);
+  std::vector<uint32_t> new_ids(new_count);
+  interner_.intern_values(select_rows(*dictionary_, new_codes), new_ids.data());
+  for (size_t index = 0; index < new_count; ++index)
+    numbers[new_codes[index]].store(new_ids[index] + 1, std::memory_order_release);
+  for (const uint32_t row : missing_rows)
+    ids[row] = numbers[codes[row]].load(std::memory_order_relaxed) - 1;
+}
+
+Vector DictionaryInterner::intern_column(const Vector& column) {
+  if (column.layout == Layout::kConstant) {
+    uint32_t id = 0;
+    interner_.intern_values(flatten_vector(slice_rows(column, 0, 1)), &id);
+    return make_constant_vector(TypeId::kInt64, int64_t{id}, column.row_count);
+  }
+  if (column.dictionary != dictionary_) {
+    numbers_ = nullptr;
+    dictionary_ = column.dictionary;
+    use_count_ = 0;
+  }
+  use_count_ += column.row_count;
+  if (dictionary_ && !numbers_ && dictionary_->row_count <= use_count_ * kEntriesPerRow)
+    numbers_ = interner_.share_numbers(dictionary_);
+  const auto ids = allocate_array<uint32_t>(column.row_count);
+  numbers_ ? look_up_codes(column, ids.get())
+           : interner_.intern_values(flatten_vector(column), ids.get());
+  Vector result = generate_vector<int64_t>(TypeId::kInt64, column.row_count,
+                                           [input = ids.get()](size_t row) { return input[row]; });
+  result.range = IntegerRange{0, interner_.get_id_count() - 1};
+  return result;
 }
 
 }  // namespace mpp

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <vector>
 
 #include "common/memory_pool.h"
 #include "common/mutex.h"
@@ -30,6 +31,11 @@ class ConcurrentInterner {
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
  private:
+  friend class DictionaryInterner;
+
+  // By code: the id plus 1, or 0 while it is unknown.
+  using Numbers = std::vector<std::atomic<uint32_t>, PoolAllocator<std::atomic<uint32_t>>>;
+
   static constexpr uint32_t kShardCount = 16;
 
   struct Slot {
@@ -61,6 +67,8 @@ class ConcurrentInterner {
 
   uint32_t allocate_id();
   uint32_t get_null_id();
+  // Returns the same array to all threads that use `dictionary` at the same time.
+  std::shared_ptr<Numbers> share_numbers(const std::shared_ptr<const Vector>& dictionary);
   void reserve_slots(Shard& shard, size_t added_count) MPP_REQUIRES(shard.mutex);
   void intern_rows(Shard& shard, const Input& input, std::span<const uint32_t> rows)
       MPP_REQUIRES(shard.mutex);
@@ -69,8 +77,31 @@ class ConcurrentInterner {
   std::array<Shard, kShardCount> shards_;
   std::atomic<uint32_t> id_count_ = 0;
   std::atomic<size_t> byte_count_ = 0;
-  mutable Mutex null_mutex_;
-  std::optional<uint32_t> null_id_ ABSL_GUARDED_BY(null_mutex_);
+  mutable Mutex mutex_;
+  std::optional<uint32_t> null_id_ ABSL_GUARDED_BY(mutex_);
+  // Whoever holds the numbers also holds their dictionary.
+  std::vector<std::pair<const Vector*, std::weak_ptr<Numbers>>> shared_numbers_
+      ABSL_GUARDED_BY(mutex_);
+};
+
+// One thread's access to a ConcurrentInterner, for vectors of any layout. Threads that scan the
+// same segment intern each entry of its dictionary about once in all.
+class DictionaryInterner {
+ public:
+  explicit DictionaryInterner(ConcurrentInterner& interner) : interner_(interner) {}
+
+  // Returns the id of each row, as a flat or constant kInt64 vector.
+  Vector intern_column(const Vector& column);
+
+ private:
+  void look_up_codes(const Vector& column, uint32_t* ids);
+
+  ConcurrentInterner& interner_;
+  std::shared_ptr<const Vector> dictionary_;
+  uint64_t use_count_ = 0;
+  // Null while `dictionary_` is too large for the rows that have referred to it. Declared after
+  // it, so that it is destroyed first.
+  std::shared_ptr<ConcurrentInterner::Numbers> numbers_;
 };
 
 }  // namespace mpp

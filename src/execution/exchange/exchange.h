@@ -47,9 +47,11 @@ std::span<const NodeIndex> get_relay_group(const ExchangeOperator& exchange, Nod
 // Groups the rows of a repartition by the position of their receiver; with
 // `orders_sent_rows`, as partition_in_key_order() does.
 // The rows of frequent keys that are not copied go to the receiver at `own_position`.
+// `receivers_by_code` may be null; otherwise it serves only this exchange.
 RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
                                     const Batch& rows, std::span<const size_t> key_indexes,
-                                    size_t own_position = 0);
+                                    size_t own_position = 0,
+                                    CodeCache* receivers_by_code = nullptr);
 
 inline bool is_partitioned_by(const ExchangeOperator& exchange, ColumnId column_id) {
   return exchange.kind == ExchangeKind::kRepartition && exchange.keys == std::vector{column_id};

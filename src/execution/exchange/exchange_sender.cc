@@ -22,6 +22,14 @@ namespace {
 // Rows are buffered until each receiver's share has this size in memory.
 constexpr size_t kBufferBytesPerReceiver = size_t{128} << 10;
 constexpr size_t kMaxBufferBytes = size_t{2} << 20;
+// Unless its rows are ordered, a repartition buffers only this much per receiver, so that it stays
+// in the L2 cache from the copy of the batches to their encoding.
+constexpr size_t kCachedBytesPerReceiver = size_t{40} << 10;
+// The more rows share a large dictionary of strings, the less often each entry is hashed, sent and
+// interned. Such rows are buffered up to this size, or this fraction of the memory limit.
+constexpr size_t kMaxDictionaryBufferBytes = size_t{8} << 20;
+constexpr size_t kDictionaryBufferDivisor = 64;
+constexpr uint32_t kMinLargeDictionaryEntryCount = 4096;
 // The limit while BlockedTaskMemory is exhausted. Encoded batches are not joined then.
 constexpr size_t kMinBufferBytes = size_t{128} << 10;
 // A stalled session leaves one message of each sender in the dispatcher's memory, so the senders of
@@ -132,11 +140,22 @@ class ExchangeWriter final : public PipelineWriter {
       deferred_batches_.emplace_back(slice_rows(batch, row_count, batch.row_count - row_count));
       batch = slice_rows(batch, 0, row_count);
     }
-    state_.count_rows(batch.row_count);
     BatchBuffer& buffer = buffer_.load_rows();
+    max_bytes = std::min(max_bytes, buffer_limit_bytes_);
+    if (partition_count_ > 1 && !is_memory_low_) {
+      // Joining the rows of two dictionaries would intern all strings.
+      const bool has_new_dictionary = update_dictionaries(batch);
+      if (has_new_dictionary && buffer.get_byte_count() >= max_bytes / 2) {
+        deferred_batches_.emplace_back(std::move(batch));
+        return queue_buffer();
+      }
+      if (has_new_dictionary) has_mixed_dictionaries_ = buffer.get_row_count() > 0;
+      max_bytes = choose_repartition_buffer_bytes();
+    }
+    state_.count_rows(batch.row_count);
     if (buffer.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
     buffer.append_batch(std::move(batch));
-    if (buffer.get_byte_count() >= std::min(buffer_limit_bytes_, max_bytes)) queue_buffer();
+    if (buffer.get_byte_count() >= max_bytes) queue_buffer();
   }
 
   void finish() override {
@@ -176,6 +195,7 @@ class ExchangeWriter final : public PipelineWriter {
 
   void spill_rows(const SpillDirectory& directory) override {
     buffer_.spill_rows(directory);
+    receivers_by_code_ = CodeCache();
     if (local_batch_) local_batch_->spill_rows(directory);
     for (SpillableBatch& batch : deferred_batches_) batch.spill_rows(directory);
     const auto spill = std::make_shared<PayloadSpill>();
@@ -202,6 +222,30 @@ class ExchangeWriter final : public PipelineWriter {
   }
 
  private:
+  // Returns whether the large string dictionaries of `batch` differ from those of the last one.
+  bool update_dictionaries(const Batch& batch) {
+    std::vector<const Vector*> dictionaries;
+    for (const Vector& column : batch.columns) {
+      if (column.dictionary && column.physical_type == PhysicalType::kString &&
+          column.dictionary->row_count >= kMinLargeDictionaryEntryCount) {
+        dictionaries.push_back(column.dictionary.get());
+      }
+    }
+    dictionaries_.swap(dictionaries);
+    return dictionaries_ != dictionaries;
+  }
+
+  [[nodiscard]] size_t choose_repartition_buffer_bytes() const {
+    if (!dictionaries_.empty() && !has_mixed_dictionaries_) {
+      const size_t limit_bytes = state_.query.environment.memory_budget->get_root_limit_bytes();
+      return std::clamp(limit_bytes / kDictionaryBufferDivisor, buffer_limit_bytes_,
+                        kMaxDictionaryBufferBytes);
+    }
+    return state_.exchange.orders_sent_rows
+               ? buffer_limit_bytes_
+               : std::min(kCachedBytesPerReceiver * partition_count_, buffer_limit_bytes_);
+  }
+
   // Returns whether nothing remains queued.
   bool send_queued_rows() {
     if (local_batch_ && state_.local_queue->send(*local_batch_) != SendResult::kBlocked) {
@@ -249,6 +293,7 @@ class ExchangeWriter final : public PipelineWriter {
     BatchBuffer& buffer = buffer_.load_rows();
     if (buffer.get_row_count() == 0) return;
     Batch rows = buffer.take_rows();
+    has_mixed_dictionaries_ = false;
     if (partition_count_ == 1) {
       rows.columns.resize(state_.sent_column_count);
       return add_rows(std::move(rows), 0);
@@ -258,8 +303,9 @@ class ExchangeWriter final : public PipelineWriter {
     const size_t own_position = state_.local_index != SIZE_MAX
                                     ? state_.local_index
                                     : absl::HashOf(this, ++buffer_count_) % partition_count_;
-    const RowPartitions partitions = partition_by_receiver(state_.shards, state_.exchange, rows,
-                                                           state_.key_indexes, own_position);
+    const RowPartitions partitions =
+        partition_by_receiver(state_.shards, state_.exchange, rows, state_.key_indexes,
+                              own_position, &receivers_by_code_);
     rows.columns.resize(state_.sent_column_count);
     std::vector<Batch> parts = state_.exchange.orders_sent_rows
                                    ? split_permuted_rows(rows, partitions)
@@ -318,6 +364,10 @@ class ExchangeWriter final : public PipelineWriter {
   std::list<QueuedMessage> messages_;
   std::optional<SpillableBatch> local_batch_;
   bool is_memory_low_ = false;
+  // Only compared, to choose the size of the buffer.
+  std::vector<const Vector*> dictionaries_;
+  bool has_mixed_dictionaries_ = false;
+  CodeCache receivers_by_code_;
 };
 
 class SenderOperator final : public ExchangeSender {

@@ -134,7 +134,7 @@ std::span<const NodeIndex> get_relay_group(const ExchangeOperator& exchange, Nod
 
 RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
                                     const Batch& rows, std::span<const size_t> key_indexes,
-                                    size_t own_position) {
+                                    size_t own_position, CodeCache* receivers_by_code) {
   const std::vector<uint32_t> positions = list_receiver_positions(shards, exchange);
   if (exchange.is_keyed_by_locator) {
     return partition_rows(find_locator_shards(shards, rows.columns[key_indexes[0]]),
@@ -143,15 +143,28 @@ RowPartitions partition_by_receiver(const ShardAssignment& shards, const Exchang
   }
   const ReceiverTable receivers(shards, positions);
   const auto get_position = [&](uint64_t hash) { return receivers.get_position(hash); };
-  std::vector<uint64_t> hashes = hash_batch(rows, key_indexes);
   if (!exchange.frequent_key_hashes.empty()) {
-    return partition_skewed_rows(exchange, std::move(hashes), own_position, get_position);
+    return partition_skewed_rows(exchange, hash_batch(rows, key_indexes), own_position,
+                                 get_position);
   }
-  if (!exchange.orders_sent_rows) {
-    return partition_rows(std::move(hashes), exchange.receivers.size(), get_position);
+  std::vector<uint64_t> row_positions;
+  if (receivers_by_code != nullptr && key_indexes.size() == 1 &&
+      rows.columns[key_indexes[0]].dictionary) {
+    const std::shared_ptr<uint32_t[]> cached = receivers_by_code->map_rows(
+        rows.columns[key_indexes[0]], [&](const Vector& keys, uint32_t* output) {
+          std::vector<uint64_t> hashes(keys.row_count);
+          hash_keys({&keys, 1}, hashes);
+          std::ranges::transform(hashes, output, get_position);
+        });
+    row_positions.assign(cached.get(), cached.get() + rows.row_count);
+  } else {
+    row_positions = hash_batch(rows, key_indexes);
+    std::ranges::transform(row_positions, row_positions.begin(), get_position);
   }
-  std::ranges::transform(hashes, hashes.begin(), get_position);
-  return partition_in_key_order(std::move(hashes), exchange.receivers.size(), rows, key_indexes);
+  const size_t receiver_count = exchange.receivers.size();
+  return exchange.orders_sent_rows
+             ? partition_in_key_order(std::move(row_positions), receiver_count, rows, key_indexes)
+             : partition_rows(std::move(row_positions), receiver_count, std::identity());
 }
 
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,

@@ -10,7 +10,9 @@
 namespace mpp {
 namespace {
 
+// A larger cache accepts a table with one row for each kCacheBytesPerRow of its limit.
 constexpr size_t kMaxDimensionRowCount = size_t{4} << 20;
+constexpr size_t kCacheBytesPerRow = 160;
 constexpr size_t kEntryOverheadBytes = 4096;
 // Hashing this many row ids takes a few milliseconds of an executor thread.
 constexpr size_t kMaxFingerprintedRowCount = size_t{1} << 20;
@@ -76,7 +78,9 @@ std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& buil
   if (scan == nullptr || layout.join.right_keys.empty()) return std::nullopt;
   const auto table = environment.tables.find(scan->get_capture_key());
   if (table == environment.tables.end() || table->second->content_id == 0) return std::nullopt;
-  if (table->second->get_totals().row_count > kMaxDimensionRowCount) return std::nullopt;
+  const size_t max_row_count = std::max(
+      kMaxDimensionRowCount, environment.join_table_cache->limit_bytes_ / kCacheBytesPerRow);
+  if (table->second->get_totals().row_count > max_row_count) return std::nullopt;
   for (const ShardSnapshot& shard : table->second->shards)
     key.content_id += hash_content_id(shard.content_id);
   std::vector<ShardId> shard_ids;

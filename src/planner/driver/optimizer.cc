@@ -7,6 +7,7 @@
 #include "planner/derived/copies/copy_attachment.h"
 #include "planner/derived/copies/copy_choice.h"
 #include "planner/derived/matching/view_matching.h"
+#include "planner/distinct_branches.h"
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
@@ -63,6 +64,9 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, OptimizerInp
                                    const DerivedCandidates& candidates,
                                    DerivedTableReport& report) {
   std::vector<ColumnId> columns = root.output_columns;
+  // A view may store all distinct arguments together.
+  if (input.allows_distinct_branches && candidates.views.empty())
+    branch_distinct_aggregates(plan, root, input);
   lower_aggregates(plan, root);
   columns = remove_column_aliases(root, std::move(columns));
   root = push_down_filters(plan, std::move(root));

@@ -135,6 +135,23 @@ Expression make_grouping_mask(const GroupingFunc& function, List* sets,
   return result;
 }
 
+// Returns whether `aggregate` is a percentile_cont() of exact numbers, whose cast to float8 keeps
+// their order and cannot fail. The narrower numbers are then ranked, and only the results are cast.
+bool has_deferred_cast(const Aggref& aggregate) {
+  constexpr int kMaxDigitCount = 38;
+  if (get_builtin_name(aggregate.aggfnoid) != "percentile_cont") return false;
+  const auto* cast = as<FuncExpr>(linitial_node(TargetEntry, aggregate.args)->expr);
+  if (!IsA(cast, FuncExpr)) return false;
+  if (cast->funcid != F_FLOAT8_NUMERIC) {
+    return cast->funcid == F_FLOAT8_INT2 || cast->funcid == F_FLOAT8_INT4 ||
+           cast->funcid == F_FLOAT8_INT8;
+  }
+  // The type modifier has the precision in its high half, and the scale in its low 11 bits.
+  const int32 modifier =
+      call_postgres([&] { return exprTypmod(as_node(linitial(cast->args))); }) - VARHDRSZ;
+  return modifier >= 0 && modifier >> 16 <= kMaxDigitCount && (modifier & 0x7FF) <= kMaxDigitCount;
+}
+
 bool has_same_input(const Aggref& left, const Aggref& right) {
   return call_postgres([&] {
     return left.aggorder != NIL && equal(left.args, right.args) &&
@@ -213,7 +230,8 @@ RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCal
   // The fractions must be constants, so an error in them cannot wait for a row.
   folder_.fold_expression(aggregate->aggdirectargs);
   for (const RankedCall& earlier : earlier_calls) {
-    if (has_same_input(*earlier.aggregate, *aggregate)) {
+    if (has_same_input(*earlier.aggregate, *aggregate) &&
+        has_deferred_cast(*earlier.aggregate) == has_deferred_cast(*aggregate)) {
       return {aggregate, earlier.value_column, earlier.order};
     }
   }
@@ -221,6 +239,10 @@ RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCal
   List* arguments = call_postgres([&] { return get_tlist_exprs(aggregate->args, true); });
   const std::optional<Expression> filter =
       bind_call_arguments(arguments, aggregate->aggfilter, values, scope);
+  if (has_deferred_cast(*aggregate) && values[0].kind == ExpressionKind::kFunction &&
+      contains(std::array{"i2tod", "i4tod", "i8tod", "numeric_float8"}, values[0].text)) {
+    values[0] = Expression(values[0].arguments.at(0));
+  }
   std::vector<NamedExpression> projection;
   std::vector<ColumnId> columns;
   for (Expression& value : values) {

@@ -235,6 +235,13 @@ class RankedAggregation {
                                                   one, position));
   }
 
+  // See has_deferred_cast() in bind_aggregate.cc.
+  [[nodiscard]] Expression apply_deferred_cast(Expression value) const {
+    if (value.type.id == TypeId::kInterval) return value;
+    return value.type.id == TypeId::kNumeric ? apply(F_FLOAT8_NUMERIC, {std::move(value)})
+                                             : calls_.cast_to_float64(std::move(value));
+  }
+
   Expression interpolate_values(const Ranking& ranking, const Expression& fraction) {
     const Expression one = make_float64(1);
     const auto get_offset = [&](const Expression& value_count) {
@@ -246,8 +253,8 @@ class RankedAggregation {
       return select_value(
           ranking, apply(F_FLOAT8PL, {apply(rounding, {get_offset(ranking.value_count)}), one}));
     };
-    const Expression lower = select_rounded(PercentileRounding::kDown);
-    const Expression upper = select_rounded(PercentileRounding::kUp);
+    const Expression lower = apply_deferred_cast(select_rounded(PercentileRounding::kDown));
+    const Expression upper = apply_deferred_cast(select_rounded(PercentileRounding::kUp));
     const Expression offset = get_offset(calls_.cast_to_float64(count_values(ranking)));
     const Expression weight = apply(F_FLOAT8MI, {offset, apply(F_FLOOR_FLOAT8, {offset})});
     const auto [add, subtract, multiply] =
@@ -285,24 +292,24 @@ class RankedAggregation {
 
 bool is_mode(const RankedCall& call) { return call.aggregate->aggfnoid == F_MODE; }
 
-// Floats rarely repeat, unless percentile_cont() has converted integers to them.
-bool may_have_repeated_values(const QueryPlan& plan, const RankedCall& call) {
-  if (is_mode(call) || !is_float(plan.column_types[call.value_column].id)) return true;
-  const auto* cast = as<FuncExpr>(linitial_node(TargetEntry, call.aggregate->args)->expr);
-  return IsA(cast, FuncExpr) && (cast->funcid == F_FLOAT8_INT2 || cast->funcid == F_FLOAT8_INT4 ||
-                                 cast->funcid == F_FLOAT8_INT8);
+// Floats rarely repeat. Amounts repeat too little to pay for merging them before a selection.
+bool may_have_repeated_values(const QueryPlan& plan, bool selects_percentiles,
+                              const RankedCall& call) {
+  const TypeId type_id = plan.column_types[call.value_column].id;
+  return is_mode(call) ||
+         !(is_float(type_id) || (selects_percentiles && type_id == TypeId::kNumeric));
 }
 
 // The partial states of moments and lists are wider than their arguments. Moments are merged only
 // for modes, which are asked of values that repeat.
 bool is_merging_useful(const QueryPlan& plan, const AggregateOperator& grouping,
-                       std::span<const RankedCall> ranked_calls) {
+                       std::span<const RankedCall> ranked_calls, bool selects_percentiles) {
   const AggregateFunction widest_function = std::ranges::all_of(ranked_calls, is_mode)
                                                 ? AggregateFunction::kMoments
                                                 : AggregateFunction::kAnyValue;
   return !ranked_calls.empty() &&
-         std::ranges::all_of(ranked_calls,
-                             std::bind_front(may_have_repeated_values, std::cref(plan))) &&
+         std::ranges::all_of(ranked_calls, std::bind_front(may_have_repeated_values,
+                                                           std::cref(plan), selects_percentiles)) &&
          std::ranges::none_of(grouping.aggregates, [&](const Aggregate& aggregate) {
            return aggregate.is_distinct || aggregate.function > widest_function;
          });
@@ -350,11 +357,11 @@ SortGroupClause get_extremum_order(const Aggref& aggregate) {
 std::vector<Expression> add_aggregation(QueryPlan& plan, const CallBuilder& calls, PlanNode& node,
                                         AggregateOperator grouping,
                                         std::span<const RankedCall> ranked_calls) {
-  RankedAggregation aggregation(
-      plan, calls, node, grouping,
-      !ranked_calls.empty() && can_select_percentiles(plan, grouping, ranked_calls));
+  const bool selects_percentiles =
+      !ranked_calls.empty() && can_select_percentiles(plan, grouping, ranked_calls);
+  RankedAggregation aggregation(plan, calls, node, grouping, selects_percentiles);
   std::vector<NamedExpression> corrections;
-  if (is_merging_useful(plan, grouping, ranked_calls)) {
+  if (is_merging_useful(plan, grouping, ranked_calls, selects_percentiles)) {
     corrections = aggregation.merge_equal_rows(ranked_calls);
   }
   std::vector<Expression> values;

@@ -109,6 +109,7 @@ std::vector<DerivedTable> optimize_bound_query(BoundQuery& bound, Snapshot snaps
                        .consolidated_node_count = get_consolidated_node_count(),
                        .are_sent_bytes_costly = should_order_sent_rows(),
                        .node_memory_bytes = get_read_routing().node_memory_bytes};
+  input.allows_distinct_branches = are_distinct_branches_enabled();
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
