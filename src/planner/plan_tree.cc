@@ -145,6 +145,8 @@ void visit_column_definitions(Operator& operation, absl::FunctionRef<void(Column
                             },
                             [&](AggregateOperator& grouping) {
                               visit_named(grouping.aggregates);
+                              if (grouping.group_join && grouping.group_join->key_count_column)
+                                visit(*grouping.group_join->key_count_column);
                               if (grouping.grouping_sets.empty()) return;
                               visit_ids(grouping.set_keys);
                               visit(grouping.set_index_column);

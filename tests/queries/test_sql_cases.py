@@ -16,7 +16,7 @@ CONFIGURATIONS = {
     "eight_nodes": (8, {}),
     # Clusters of 9 or more nodes choose such plans by cost.
     "consolidated": (3, {"mpp.consolidated_node_count": 2, "mpp.force_view_rewrite": "on"}),
-    "segment_files": (3, {"mpp.segment_file_min_rows": 1}),
+    "segment_files": (3, {"mpp.segment_file_min_rows": 1, "mpp.force_group_join": "on"}),
     "spilling": (3, {"mpp.memory_limit": "64kB", "mpp.stream_window": 1}),
     "no_pushdown": (3, {"mpp.enable_query_pushdown": "off"}),
 }

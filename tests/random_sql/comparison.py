@@ -63,6 +63,7 @@ def compare_random_queries(
     connection.execute(f"SET mpp.consolidated_node_count = {seed % 3}")
     connection.execute(f"SET mpp.order_sent_rows = {'on' if seed % 2 else 'off'}")
     connection.execute(f"SET mpp.relay_receiver_count = {2 if seed % 4 < 2 else 32}")
+    connection.execute(f"SET mpp.force_group_join = {'on' if seed % 2 == 0 else 'off'}")
     tables = create_tables(rng, connection, large_row_count)
     if has_derived_tables:
         connection.execute("SET mpp.force_view_rewrite = on")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -27,6 +28,9 @@ constexpr const char* kForwardedSettings[] = {"TimeZone",
                                               "quote_all_identifiers",
                                               "temp_file_limit"};
 
+// The cluster version from which data nodes know AggregateOperator::group_join.
+constexpr uint32_t kGroupJoinVersion = 8;
+
 enum AutomaticSwitch : uint8_t { kOff, kOn, kAuto };
 constexpr config_enum_entry kAutomaticSwitchValues[] = {
     {"off", kOff, false}, {"on", kOn, false}, {"auto", kAuto, false}, {}};
@@ -38,6 +42,7 @@ bool enable_distinct_branches = true;
 bool enable_percentile_selection = true;
 bool enable_view_rewrite = true;
 bool force_view_rewrite = false;
+GroupJoinOptions group_join_options{.is_enabled = true, .caches_blocks = true};
 int order_sent_rows = kAuto;
 int session_memory_limit_kb;
 int consolidated_node_count;
@@ -89,6 +94,19 @@ void define_query_settings() {
                            "Reads a matching copy or incremental view whatever its cost.",
                            "Intended for tests.", &force_view_rewrite, false, PGC_USERSET,
                            GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("mpp.enable_group_join",
+                           "Groups by a table's distribution key in arrays instead of hash tables.",
+                           nullptr, &group_join_options.is_enabled, true, PGC_USERSET, GUC_EXPLAIN,
+                           nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("mpp.force_group_join",
+                           "Uses a group-join wherever it is correct, whatever its cost.",
+                           "Intended for tests.", &group_join_options.is_forced, false, PGC_USERSET,
+                           GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("mpp.enable_aggregate_cache",
+                           "Lets a group-join keep the partial aggregates of blocks of rows.",
+                           "Later queries with other ranges then skip those blocks.",
+                           &group_join_options.caches_blocks, true, PGC_USERSET, GUC_EXPLAIN,
+                           nullptr, nullptr, nullptr);
   DefineCustomEnumVariable(
       "mpp.order_sent_rows", "Orders repartitioned rows by key, which takes time and saves bytes.",
       "With auto, they are ordered if the data nodes are on several hosts.", &order_sent_rows,
@@ -135,6 +153,10 @@ bool is_percentile_selection_enabled() { return enable_percentile_selection; }
 bool is_view_rewrite_enabled() { return enable_view_rewrite; }
 
 bool is_view_rewrite_forced() { return force_view_rewrite; }
+
+GroupJoinOptions get_group_join_options() {
+  return get_cluster_version() >= kGroupJoinVersion ? group_join_options : GroupJoinOptions();
+}
 
 bool should_order_sent_rows() {
   if (order_sent_rows != kAuto) return order_sent_rows == kOn;

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "execution/expression_evaluator.h"
+#include "planner/optimizer_input.h"
 
 namespace mpp {
 
@@ -28,6 +29,8 @@ bool is_percentile_selection_enabled();
 bool is_view_rewrite_enabled();
 // mpp.force_view_rewrite: whether they do so regardless of the cost.
 bool is_view_rewrite_forced();
+// mpp.enable_group_join, mpp.force_group_join and mpp.enable_aggregate_cache.
+GroupJoinOptions get_group_join_options();
 
 // mpp.order_sent_rows. By default, it is true if the data nodes are on several hosts.
 bool should_order_sent_rows();

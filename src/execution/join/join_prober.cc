@@ -142,6 +142,8 @@ std::shared_ptr<uint32_t[]> JoinProber::find_first_rows(const Batch& input,
     return rows;
   }
   const Vector& key = input.columns[key_indexes_[0]];
+  if (const KeyChunk* chunk = find_key_chunk(key))
+    return table_.get_chunk_rows().find_rows(index, key, *chunk);
   rows = rows_by_code_.map_rows(key, [&](const Vector& values, uint32_t* output) {
     index.find_rows(std::span(&values, 1), {output, values.row_count});
   });

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/vector.h"
+#include "execution/join/chunk_rows.h"
 #include "execution/join/join_layout.h"
 #include "execution/join/key_index.h"
 #include "execution/join/payload_array.h"
@@ -32,6 +33,8 @@ class JoinTable {
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] const KeyIndex& get_index(IndexKind kind) const { return *indexes_[kind]; }
+  // Only for the index kKeys.
+  [[nodiscard]] const ChunkRows& get_chunk_rows() const { return chunk_rows_; }
   // Returns null if the filter was not requested or is not available.
   [[nodiscard]] std::shared_ptr<const KeyFilter> get_filter(size_t key_index) const {
     return filters_[key_index];
@@ -69,6 +72,7 @@ class JoinTable {
   std::vector<Column> columns_;
   std::vector<std::unique_ptr<KeyIndex>> indexes_;
   std::vector<std::shared_ptr<const KeyFilter>> filters_;
+  ChunkRows chunk_rows_;
 };
 
 }  // namespace mpp

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "execution/exchange/exchange.h"
+#include "execution/group_join/group_join.h"
 #include "execution/join/hash_join.h"
 #include "execution/load/load_operators.h"
 #include "execution/operators/operators.h"
@@ -27,6 +28,8 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
       aggregate && aggregate->is_partial && !aggregate->keys.empty();
   if (is_operator<ScanOperator, ValuesOperator, PostgresScanOperator>(node)) {
     factory = make_leaf_operator;
+  } else if (aggregate && aggregate->group_join) {
+    factory = make_group_join;
   } else if (is_operator<AggregateOperator, SortOperator, WindowOperator>(node) &&
              !is_streaming_aggregate) {
     factory = make_blocking_operator;

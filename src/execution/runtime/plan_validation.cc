@@ -1,4 +1,5 @@
 #include "execution/runtime/plan_validation.h"
+#include "execution/group_join/supported_aggregations.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -310,6 +311,13 @@ class NodeValidator {
     available_columns_.clear();
     define_columns(aggregation.keys);
     for (const Aggregate& aggregate : aggregation.aggregates) define_column(aggregate.column_id);
+    if (aggregation.group_join) check_group_join(aggregation, *aggregation.group_join);
+  }
+  void check_group_join(const AggregateOperator& aggregation, const GroupJoin& group_join) {
+    require(!aggregation.is_partial && can_group_join(plan_, aggregation, group_join.key) &&
+                (!group_join.key_count_column || aggregation.aggregates.empty()),
+            "a group-join is invalid");
+    if (group_join.key_count_column) define_column(*group_join.key_count_column);
   }
   void check_operator(const ExpandOperator& expand) {
     check_child_count(1);

@@ -6,7 +6,6 @@
 namespace mpp {
 namespace {
 
-constexpr uint32_t kMorselGroupCount = 8;
 // The more segments a scan has queued at the loader, the more reads it can share with other scans.
 // It starts with few, because it may stop early or prove to be selective, and the limit grows by a
 // factor after each finished load.
@@ -38,7 +37,8 @@ void MorselQueue::join_running_scans() {
   std::ranges::rotate(segments_, std::ranges::find_if(segments_, is_requested));
 }
 
-ReadResult MorselQueue::pop_morsel(Morsel& morsel, std::shared_ptr<const SegmentLoad>& load) {
+ReadResult MorselQueue::pop_morsel(Morsel& morsel, std::shared_ptr<const SegmentLoad>& load,
+                                   uint32_t max_group_count) {
   const MutexLock lock(mutex_);
   if (range_.begin_group == range_.end_group) {
     load = range_load_ = nullptr;
@@ -46,7 +46,7 @@ ReadResult MorselQueue::pop_morsel(Morsel& morsel, std::shared_ptr<const Segment
   }
   morsel = range_;
   load = range_load_;
-  const uint32_t group_count = std::min(kMorselGroupCount, range_.end_group - range_.begin_group);
+  const uint32_t group_count = std::min(max_group_count, range_.end_group - range_.begin_group);
   if (is_reversed_) {
     morsel.begin_group = range_.end_group -= group_count;
   } else {

@@ -8,6 +8,8 @@
 
 namespace mpp {
 
+inline constexpr uint32_t kMorselGroupCount = 8;
+
 // Hands out the row groups of a scan's segments. A reader that finds chunks missing from memory
 // gives its row groups back, and they are handed out again once they are loaded. Thread-safe.
 class MorselQueue {
@@ -26,7 +28,8 @@ class MorselQueue {
   void add_reader() { ++reader_count_; }
   // Sets `load` to the finished load that the morsel is a part of, or to null. Returns kBlocked if
   // the scan must wait for the loader.
-  ReadResult pop_morsel(Morsel& morsel, std::shared_ptr<const SegmentLoad>& load);
+  ReadResult pop_morsel(Morsel& morsel, std::shared_ptr<const SegmentLoad>& load,
+                        uint32_t max_group_count = kMorselGroupCount);
   // Extends `morsel` by the adjacent row groups of its segment that are not yet handed out.
   void take_remaining_groups(Morsel& morsel);
   [[nodiscard]] bool has_loader() const { return background_reads_.loader != nullptr; }

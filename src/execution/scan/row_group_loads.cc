@@ -30,7 +30,7 @@ void RowGroupSelector::visit_needed_columns(
       if (const EncodedColumn* column = cursor_.find_encoded_column(index)) visit(index, *column);
     }
   };
-  for (const std::unique_ptr<ScanFilter>& filter : filters_) {
+  for (const std::unique_ptr<ScanFilter>& filter : get_active_filters()) {
     if (!filter->accepts_segment()) visit_each(filter->get_definition().column_indexes);
   }
   if (!is_selective()) visit_each(state_.output_column_indexes);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 #include <utility>
 
 #include "common/hash.h"
@@ -82,10 +83,19 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
   for (const FilterDefinition& definition : state.filters) {
     filters_.push_back(std::make_unique<ScanFilter>(definition, state.evaluation));
   }
+  own_filter_count_ = filters_.size();
   if (state.deletions != nullptr) {
     deleted_row_filter_ =
         std::make_unique<DeletedRowFilter>(*state.deletions, state.filters, state.evaluation);
   }
+}
+
+void RowGroupSelector::set_block_consumer(BlockConsumer& consumer) {
+  consumer_ = &consumer;
+  own_filter_count_ -= std::ranges::stable_partition(filters_, [&](const auto& filter) {
+                         const KeyFilter* keys = filter->get_definition().key_filter.get();
+                         return keys == nullptr || !consumer.can_defer_filter(*keys);
+                       }).size();
 }
 
 void RowGroupSelector::release_columns() {
@@ -100,7 +110,9 @@ ReadResult RowGroupSelector::select_next_group(RowSelection& selection) {
   // The filters have accepted this segment before.
   if (std::exchange(are_filters_unbound_, false)) bind_filters();
   if (morsel_.begin_group == morsel_.end_group) {
-    const ReadResult result = state_.morsels.pop_morsel(morsel_, load_);
+    if (consumer_ != nullptr) consumer_->end_block();
+    const ReadResult result = state_.morsels.pop_morsel(
+        morsel_, load_, consumer_ != nullptr ? kBlockGroupCount : kMorselGroupCount);
     if (result != ReadResult::kBatch) {
       segment_ = nullptr;
       cursor_.release_columns();
@@ -132,9 +144,42 @@ void RowGroupSelector::begin_morsel() {
   }
   if (is_segment_pruned_) {
     state_.morsels.take_remaining_groups(morsel_);
-    state_.counters.pruned_row_group_count += morsel_.end_group - morsel_.begin_group;
   }
-  if (is_segment_pruned_ || try_defer_morsel()) morsel_.begin_group = morsel_.end_group;
+  const bool is_complete_block = !is_segment_pruned_ && is_morsel_complete_block();
+  const uint32_t block_index = morsel_.begin_group / kBlockGroupCount;
+  if (is_segment_pruned_ || (is_complete_block && consumer_->try_add_cached_block(block_index))) {
+    state_.counters.pruned_row_group_count += morsel_.end_group - morsel_.begin_group;
+    morsel_.begin_group = morsel_.end_group;
+  } else if (try_defer_morsel()) {
+    morsel_.begin_group = morsel_.end_group;
+  } else if (is_complete_block) {
+    consumer_->begin_block(block_index);
+  }
+}
+
+bool RowGroupSelector::is_group_unfiltered(uint32_t group_index) const {
+  return std::ranges::all_of(filters_, [&](const std::unique_ptr<ScanFilter>& filter) {
+    return filter->get_definition().key_filter || filter->match_group(group_index) == Match::kAll;
+  });
+}
+
+bool RowGroupSelector::is_morsel_complete_block() {
+  const auto groups = std::views::iota(morsel_.begin_group, morsel_.end_group);
+  if (!are_filters_deferred_ || candidate_positions_ ||
+      morsel_.begin_group % kBlockGroupCount != 0 ||
+      morsel_.end_group !=
+          std::min(morsel_.begin_group + kBlockGroupCount, cursor_.get_group_count()) ||
+      !std::ranges::all_of(groups, [this](uint32_t group) { return is_group_unfiltered(group); })) {
+    return false;
+  }
+  if (!deleted_row_filter_ || segment_->visible->shard_id == kInvalidShardId) return true;
+  RowSelection selection;
+  return std::ranges::all_of(groups, [&](uint32_t group_index) {
+    const uint32_t row_count = cursor_.get_group_row_count(group_index);
+    selection.select_all(row_count);
+    deleted_row_filter_->apply(cursor_, group_index, selection);
+    return selection.get_row_count() == row_count;
+  });
 }
 
 bool RowGroupSelector::is_segment_below_thresholds() const {
@@ -185,12 +230,20 @@ bool RowGroupSelector::bind_filters() {
   // The filters that evaluate a dictionary begin last, because that work is wasted if the bounds of
   // another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
-    for (const std::unique_ptr<ScanFilter>& filter : filters_) {
+    for (const std::unique_ptr<ScanFilter>& filter : std::span(filters_).first(own_filter_count_)) {
       if (filter->reads_dictionary(cursor_) == is_dictionary_pass &&
           filter->begin_segment(cursor_) == Match::kNone) {
         return false;
       }
     }
+  }
+  are_filters_deferred_ =
+      needs_complete_blocks_ &&
+      std::ranges::any_of(std::views::iota(0U, cursor_.get_group_count()),
+                          [this](uint32_t group) { return is_group_unfiltered(group); });
+  for (const std::unique_ptr<ScanFilter>& filter :
+       get_active_filters().subspan(own_filter_count_)) {
+    if (filter->begin_segment(cursor_) == Match::kNone) return false;
   }
   if (deleted_row_filter_) deleted_row_filter_->begin_segment();
   return true;
@@ -201,6 +254,8 @@ bool RowGroupSelector::begin_segment() {
   CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
   if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
   cursor_.set_segment(*segment_->visible, *segment_->shard, access);
+  needs_complete_blocks_ =
+      consumer_ != nullptr && consumer_->begin_segment(*segment_->visible, cursor_);
   if (!bind_filters()) return false;
   candidate_positions_.reset();
   if (state_.scan.sample_fraction < 1) {
@@ -244,7 +299,7 @@ bool RowGroupSelector::is_group_pruned(uint32_t group_index) {
     return true;
   }
   undecided_filters_.clear();
-  for (const std::unique_ptr<ScanFilter>& filter : filters_) {
+  for (const std::unique_ptr<ScanFilter>& filter : get_active_filters()) {
     const Match match = filter->match_group(group_index);
     if (match == Match::kNone) return true;
     if (match == Match::kSome) undecided_filters_.push_back(filter.get());
@@ -254,8 +309,7 @@ bool RowGroupSelector::is_group_pruned(uint32_t group_index) {
 
 void RowGroupSelector::select_candidates(RowSelection& selection) {
   if (candidate_positions_) return selection.select_positions(group_candidates_);
-  selection.select_all(
-      std::min(kRowGroupRowCount, cursor_.get_row_count() - group_index_ * kRowGroupRowCount));
+  selection.select_all(cursor_.get_group_row_count(group_index_));
 }
 
 }  // namespace mpp

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "execution/scan/block_consumer.h"
 #include "execution/scan/morsel_queue.h"
 #include "execution/scan/scan_difference.h"
 #include "execution/scan/scan_filter.h"
@@ -39,6 +40,11 @@ class RowGroupSelector {
  public:
   explicit RowGroupSelector(ScanState& state);
 
+  // Makes each morsel a block. The caller must pass on all rows of a morsel before it selects a row
+  // group of the next. Precondition: the scan has no thresholds.
+  void set_block_consumer(BlockConsumer& consumer);
+  [[nodiscard]] bool has_block_consumer() const { return consumer_ != nullptr; }
+
   // Advances to the next row group, whose selection may be empty. Returns kBlocked only if the scan
   // has a loader.
   ReadResult select_next_group(RowSelection& selection);
@@ -61,6 +67,13 @@ class RowGroupSelector {
   bool begin_segment();
   // Returns false if a filter rejects all its rows.
   bool bind_filters();
+  [[nodiscard]] std::span<const std::unique_ptr<ScanFilter>> get_active_filters() const {
+    return std::span(filters_).first(are_filters_deferred_ ? own_filter_count_ : filters_.size());
+  }
+  // Returns whether the bounds show that each row passes the scan's conjuncts.
+  [[nodiscard]] bool is_group_unfiltered(uint32_t group_index) const;
+  // See BlockConsumer.
+  bool is_morsel_complete_block();
   void look_up_candidates();
   [[nodiscard]] bool is_segment_below_thresholds() const;
   bool is_group_below_thresholds(uint32_t group_index);
@@ -81,6 +94,13 @@ class RowGroupSelector {
   ScanState& state_;
   SegmentCursor cursor_;
   std::vector<std::unique_ptr<ScanFilter>> filters_;
+  // The filters after this many are those that `consumer_` can apply instead.
+  size_t own_filter_count_ = 0;
+  BlockConsumer* consumer_ = nullptr;
+  // For the current segment: the result of BlockConsumer::begin_segment(), and whether the segment
+  // may then have a complete block.
+  bool needs_complete_blocks_ = false;
+  bool are_filters_deferred_ = false;
   // The filters that the bounds of the current row group do not decide.
   std::vector<ScanFilter*> undecided_filters_;
   std::unique_ptr<DeletedRowFilter> deleted_row_filter_;

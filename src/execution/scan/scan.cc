@@ -36,6 +36,11 @@ class ScanReader final : public SourceReader {
     }
   }
 
+  void set_block_consumer(BlockConsumer& consumer) override {
+    if (state_.thresholds.empty() && consumer.try_attach_scan(state_.scan))
+      selector_.set_block_consumer(consumer);
+  }
+
   ReadResult read(Batch& batch) override {
     const ReadResult result = collect_rows();
     if (row_count_ == 0 && result != ReadResult::kBatch) return result;
@@ -71,6 +76,10 @@ class ScanReader final : public SourceReader {
         if (needs_new_batch()) break;
         collect_unread_rows();
         continue;
+      }
+      if (row_count_ > 0 && selector_.has_block_consumer() && lookahead_->rows.is_empty() &&
+          !selector_.has_next_group_in_morsel()) {
+        break;
       }
       const ReadResult result = select_next_group();
       if (result != ReadResult::kBatch) return result;

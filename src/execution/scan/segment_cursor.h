@@ -22,11 +22,19 @@ class SegmentCursor {
   void release_columns() { std::ranges::fill(encoded_columns_, std::nullopt); }
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] uint32_t get_group_count() const { return get_row_group_count(row_count_); }
+  [[nodiscard]] uint32_t get_group_row_count(uint32_t group_index) const {
+    return std::min(kRowGroupRowCount, row_count_ - group_index * kRowGroupRowCount);
+  }
   [[nodiscard]] const ScanColumn& get_column(size_t column_index) const {
     return columns_[column_index];
   }
   // Returns null if the segment does not store the column's values.
   const EncodedColumn* find_encoded_column(size_t column_index);
+  // The result stays valid after release_columns(). Precondition: find_encoded_column() was called.
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> share_encoded_column(
+      size_t column_index) const {
+    return encoded_columns_[column_index].value();
+  }
   // Precondition: `selection` is not empty.
   void read_group(size_t column_index, uint32_t group_index, const RowSelection& selection,
                   ColumnCollector& collector);

@@ -11,6 +11,7 @@
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
+#include "planner/group_joins.h"
 #include "planner/group_pruning.h"
 #include "planner/join_removal.h"
 #include "planner/physical_planner.h"
@@ -130,6 +131,7 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input, const DerivedCandi
     if (input.are_sent_bytes_costly) visit_plan(root, order_narrow_rows);
   });
   finish_row_limits(plan, input);
+  plan_group_joins(plan, input);
   attach_copies(plan, input, copy_reads, report);
   restrict_plan_to_key_shards(plan, input);
   uint32_t next_id = 0;

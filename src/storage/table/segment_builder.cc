@@ -85,6 +85,13 @@ bool needs_sort_column_index(const NumberedRows& rows, const SegmentDesign& desi
   return count_distinct_in_sample(neighbors) >= kSampleRowCount / 2;
 }
 
+// Returns the distribution key if it is one column, unless the rows are sorted by it.
+std::optional<ColumnNumber> find_grouping_column(const SegmentDesign& design) {
+  const std::vector<ColumnNumber>& key = design.distribution_columns;
+  if (key.size() != 1 || key.front() == get_cluster_column(design)) return std::nullopt;
+  return key.front();
+}
+
 // Dates and then integers are the columns most likely to correlate with the order of insertion.
 std::vector<ColumnNumber> choose_bounded_columns(const NumberedRows& rows,
                                                  const SegmentDesign& design) {
@@ -269,8 +276,9 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
     }
     return column;
   };
-  std::string bytes = encode_segment(rows.column_numbers, metadata.row_count, load_column,
-                                     indexed_columns, get_column_runner(metadata.row_count));
+  std::string bytes =
+      encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns,
+                     get_column_runner(metadata.row_count), find_grouping_column(metadata.design));
   for (const std::vector<ColumnBounds>& bounds : bounds_by_column)
     std::ranges::copy(bounds, std::back_inserter(metadata.column_bounds));
   metadata.decoded_byte_count = decoded_byte_count;

@@ -127,6 +127,9 @@ void PlanDescriber::name_columns(const PlanNode& node) {
             }
           },
           [&](const AggregateOperator& grouping) {
+            if (const auto& join = grouping.group_join; join && join->key_count_column)
+              set_name(*join->key_count_column,
+                       fmt::format("count({})", format_columns({join->key})));
             for (const Aggregate& aggregate : grouping.aggregates) {
               set_name(
                   aggregate.column_id,
@@ -306,7 +309,10 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
           [&](const JoinOperator& join) { return describe_join(join); },
           [&](const AggregateOperator& grouping) -> Description {
             return {.name = grouping.is_partial ? "Partial Aggregate" : "Aggregate",
-                    .details = {{"Group Key", format_columns(grouping.keys)}}};
+                    .details = {
+                        {"Group Key", format_columns(grouping.keys)},
+                        {"Group-Join Key",
+                         grouping.group_join ? format_columns({grouping.group_join->key}) : ""}}};
           },
           [&](const ExpandOperator& expand) -> Description {
             const std::string text = join_formatted(expand.sets, ", ", [&](const auto& set) {

@@ -110,6 +110,7 @@ std::vector<DerivedTable> optimize_bound_query(BoundQuery& bound, Snapshot snaps
                        .are_sent_bytes_costly = should_order_sent_rows(),
                        .node_memory_bytes = get_read_routing().node_memory_bytes};
   input.allows_distinct_branches = are_distinct_branches_enabled();
+  input.group_joins = get_group_join_options();
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
