@@ -170,7 +170,7 @@ class NodeQueryManager final : public QueryManager {
   const ClaimRows claim_rows_;
   MemoryBudget memory_budget_;
   JoinTableCache join_table_cache_;
-  SegmentLoader segment_loader_{3 + options_.thread_count};
+  SegmentLoader segment_loader_{3 + options_.thread_count, options_.row_group_filter_scan_count};
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
   const std::shared_ptr<ExecutorPool> pool_;

@@ -26,6 +26,8 @@ struct QueryManagerOptions {
   StreamOptions streams;
   // If not set, every query builds its own join tables and remote filters.
   bool is_join_cache_enabled = true;
+  // See RowGroupFilterBuilder.
+  uint32_t row_group_filter_scan_count = 0;
 };
 
 // A data node's running queries, with their executor threads and streams. The methods do not block

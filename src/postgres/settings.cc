@@ -41,6 +41,7 @@ int min_cluster_version;
 int max_cluster_version;
 int peer_timeout_ms;
 bool enable_join_cache = true;
+int row_group_filter_scans;
 bool enable_witnesses;
 bool is_loopback_encrypted;
 int memory_limit_kb;
@@ -136,6 +137,11 @@ void define_cluster_settings() {
   DefineCustomBoolVariable(
       "mpp.enable_join_cache", "Lets a data node keep join tables and filters for later queries.",
       nullptr, &enable_join_cache, true, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "mpp.row_group_filter_scans",
+      "Futile scans of a segment's column after which it gets a filter for equality lookups.",
+      "With 0, no filters are built.", &row_group_filter_scans, 8, 0, 1'000'000, PGC_POSTMASTER, 0,
+      nullptr, nullptr, nullptr);
   define_integer("mpp.peer_timeout", "Silence after which another node counts as down.",
                  &peer_timeout_ms, kDefaultPeerTimeoutMs, 100, GUC_UNIT_MS);
   define_integer("mpp.memory_limit", "Memory for the joins, aggregates and sorts of a data node.",
@@ -265,6 +271,8 @@ uint32_t get_segment_file_min_rows() { return segment_file_min_rows; }
 bool are_witnesses_enabled() { return enable_witnesses; }
 
 bool is_join_cache_enabled() { return enable_join_cache; }
+
+uint32_t get_row_group_filter_scan_count() { return row_group_filter_scans; }
 size_t get_write_buffer_bytes() { return static_cast<size_t>(write_buffer_kb) << 10; }
 
 size_t get_reserved_disk_bytes() { return static_cast<size_t>(reserved_disk_kb) << 10; }

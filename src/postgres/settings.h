@@ -48,6 +48,8 @@ uint32_t get_segment_file_min_rows();
 bool are_witnesses_enabled();
 // mpp.enable_join_cache: see QueryManagerOptions.
 bool is_join_cache_enabled();
+// mpp.row_group_filter_scans: see QueryManagerOptions.
+uint32_t get_row_group_filter_scan_count();
 // mpp.write_buffer and mpp.reserved_disk_space: see EngineOptions.
 size_t get_write_buffer_bytes();
 size_t get_reserved_disk_bytes();

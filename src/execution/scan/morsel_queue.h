@@ -33,6 +33,8 @@ class MorselQueue {
   // Extends `morsel` by the adjacent row groups of its segment that are not yet handed out.
   void take_remaining_groups(Morsel& morsel);
   [[nodiscard]] bool has_loader() const { return background_reads_.loader != nullptr; }
+  // Precondition: has_loader().
+  [[nodiscard]] SegmentLoader& get_loader() const { return *background_reads_.loader; }
   [[nodiscard]] bool is_loader_reading() const {
     return has_loader() && background_reads_.loader->is_reading();
   }

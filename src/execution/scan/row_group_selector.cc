@@ -82,6 +82,9 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
   state.morsels.add_reader();
   for (const FilterDefinition& definition : state.filters) {
     filters_.push_back(std::make_unique<ScanFilter>(definition, state.evaluation));
+    if (!state.morsels.has_loader() || !RowGroupLookup::supports_filter(definition)) continue;
+    RowGroupFilterBuilder& builder = state.morsels.get_loader().get_filter_builder();
+    if (builder.is_enabled()) lookups_.emplace_back(state.scan, definition, builder);
   }
   own_filter_count_ = filters_.size();
   if (state.deletions != nullptr) {
@@ -121,7 +124,12 @@ ReadResult RowGroupSelector::select_next_group(RowSelection& selection) {
     begin_morsel();
     if (morsel_.begin_group == morsel_.end_group) return ReadResult::kBatch;
   }
-  group_index_ = morsel_.begin_group++;
+  const uint32_t first_index = morsel_.begin_group;
+  do {
+    group_index_ = morsel_.begin_group++;
+  } while (!candidate_groups_[group_index_] && has_next_group_in_morsel());
+  if (group_index_ > first_index)
+    state_.counters.pruned_row_group_count += group_index_ - first_index;
   if (is_group_pruned(group_index_)) {
     ++state_.counters.pruned_row_group_count;
     return ReadResult::kBatch;
@@ -207,7 +215,9 @@ bool RowGroupSelector::is_group_below_thresholds(uint32_t group_index) {
 void RowGroupSelector::apply_filters(RowSelection& selection) {
   const auto apply_each = [&](auto begin, auto end) {
     for (; begin != end && !selection.is_empty(); ++begin) {
+      const bool has_most_rows = selection.get_row_count() > kRowGroupRowCount / 2;
       (*begin)->apply(cursor_, group_index_, selection);
+      if (has_most_rows && selection.is_empty()) count_lookup_miss((*begin)->get_definition());
     }
   };
   const auto error_free_end = std::ranges::find_if(
@@ -224,6 +234,13 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
     deleted_row_filter_->apply(cursor_, group_index_, selection);
   }
   apply_each(error_free_end, undecided_filters_.end());
+}
+
+void RowGroupSelector::count_lookup_miss(const FilterDefinition& filter) {
+  for (RowGroupLookup& lookup : lookups_) {
+    if (&lookup.get_filter() == &filter && cursor_.find_encoded_column(filter.column_indexes[0]))
+      lookup.count_miss();
+  }
 }
 
 bool RowGroupSelector::bind_filters() {
@@ -250,6 +267,10 @@ bool RowGroupSelector::bind_filters() {
 }
 
 bool RowGroupSelector::begin_segment() {
+  candidate_groups_.set();
+  for (RowGroupLookup& lookup : lookups_)
+    lookup.begin_segment(*segment_->visible, candidate_groups_);
+  if (candidate_groups_.none()) return false;
   load_directories();
   CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
   if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
@@ -289,6 +310,7 @@ void RowGroupSelector::look_up_candidates() {
 }
 
 bool RowGroupSelector::is_group_pruned(uint32_t group_index) {
+  if (!candidate_groups_[group_index]) return true;
   if (candidate_positions_) {
     group_candidates_ =
         std::ranges::equal_range(*candidate_positions_, group_index, {},

@@ -80,6 +80,8 @@ class RowGroupSelector {
   bool is_group_pruned(uint32_t group_index);
   void select_candidates(RowSelection& selection);
   void apply_filters(RowSelection& selection);
+  // Records that `filter` has rejected most rows of the current row group, and passed none.
+  void count_lookup_miss(const FilterDefinition& filter);
 
   // On a busy disk, reads the missing directories of the current and the next segments at once.
   void load_directories();
@@ -116,6 +118,9 @@ class RowGroupSelector {
   // If set, only these positions of the segment can pass.
   std::optional<std::vector<uint32_t>> candidate_positions_;
   std::span<const uint32_t> group_candidates_;
+  std::vector<RowGroupLookup> lookups_;
+  // Only these row groups of the segment can pass.
+  RowGroupSet candidate_groups_;
   uint64_t scanned_group_count_ = 0;
   uint64_t matched_group_count_ = 0;
 };

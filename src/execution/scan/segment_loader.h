@@ -11,6 +11,7 @@
 
 #include "common/mutex.h"
 #include "common/worker_pool.h"
+#include "execution/scan/row_group_lookup.h"
 #include "storage/segment.h"
 
 namespace mpp {
@@ -51,8 +52,14 @@ class SegmentLoader {
   // The loader's state of one scan.
   struct Client;
 
-  explicit SegmentLoader(size_t thread_count)
-      : thread_count_(thread_count), threads_("mpp loader", thread_count) {}
+  // For `filter_scan_count`, see RowGroupFilterBuilder.
+  explicit SegmentLoader(size_t thread_count, uint32_t filter_scan_count = 0)
+      : thread_count_(thread_count),
+        filter_builder_(threads_, filter_scan_count),
+        threads_("mpp loader", thread_count) {}
+
+  // It runs on the loader's threads.
+  [[nodiscard]] RowGroupFilterBuilder& get_filter_builder() { return filter_builder_; }
 
   // `wake` is called when a load has finished. It may be called after remove_client().
   std::shared_ptr<Client> add_client(std::function<void()> wake);
@@ -90,6 +97,7 @@ class SegmentLoader {
   size_t worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<std::shared_ptr<Client>> clients_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<const Segment*, std::vector<Request>> requests_ ABSL_GUARDED_BY(mutex_);
+  RowGroupFilterBuilder filter_builder_;
   WorkerPool threads_;
 };
 
