@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "execution/group_join/supported_aggregations.h"
+#include "execution/join/chunk_rows.h"
 #include "execution/pipeline/columns.h"
 #include "planner/plan_tree.h"
 #include "planner/scan_distribution.h"
@@ -24,6 +25,19 @@ bool is_identity(const QueryPlan& plan, const Aggregate& aggregate) {
              plan.column_types[aggregate.column_id].id;
 }
 
+// Lets a join of two group-joins match their slots instead of their keys.
+void share_key_space(PlanNode& node, const JoinOperator& join) {
+  if (join.left_keys.size() != 1) return;
+  const GroupJoin* left = find_group_join(node.children[0], join.left_keys[0]);
+  const GroupJoin* right = find_group_join(node.children[1], join.right_keys[0]);
+  if (left == nullptr || right == nullptr) return;
+  visit_plan(node.children[1], [&, old_id = right->key_space_id](PlanNode& part) {
+    auto* grouping = get_operator<AggregateOperator>(part);
+    if (grouping != nullptr && grouping->group_join && grouping->group_join->key_space_id == old_id)
+      grouping->group_join->key_space_id = left->key_space_id;
+  });
+}
+
 class GroupJoinPlanner {
  public:
   GroupJoinPlanner(QueryPlan& plan, const OptimizerInput& input) : plan_(plan), input_(input) {}
@@ -31,6 +45,7 @@ class GroupJoinPlanner {
   // `parent` is null for a root.
   void plan_subtree(PlanNode& node, PlanNode* parent) {
     for (PlanNode& child : node.children) plan_subtree(child, &node);
+    if (const auto* join = get_operator<JoinOperator>(node)) return share_key_space(node, *join);
     auto* grouping = get_operator<AggregateOperator>(node);
     if (grouping == nullptr || grouping->is_partial || grouping->keys.empty() ||
         try_replace_by_projection(node, *grouping)) {

@@ -1,4 +1,5 @@
 #include "execution/containers/batch_buffer.h"
+#include "execution/containers/key_space.h"
 
 #include <algorithm>
 #include <utility>
@@ -105,6 +106,8 @@ Batch BatchDetacher::detach_batch(Batch batch) {
   row_count_ += batch.row_count;
   for (size_t index = 0; index < batch.columns.size(); ++index) {
     Vector& column = batch.columns[index];
+    // The key space keeps that dictionary anyway, and a join can use its codes.
+    if (find_key_chunk(column) != nullptr) continue;
     if (batch.row_count >= kBatchRowCount / 8 && try_retain_dictionary(column, columns_[index]))
       continue;
     std::optional<Vector> copy;

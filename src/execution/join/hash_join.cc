@@ -229,10 +229,7 @@ class HashJoin final : public PhysicalOperator {
       if (new_table_->get_row_count() >= kMinRowsForBuildTasks) {
         return make_build_job_pipeline(std::move(jobs));
       }
-      for (const BuildJob& job : jobs) {
-        while (!job()) {
-        }
-      }
+      run_build_jobs(jobs);
     }
     table_ = std::move(new_table_);
     reservation_.resize(table_->get_byte_count());
@@ -387,6 +384,11 @@ JoinLayout make_join_layout(const QueryContext& query, const PlanNode& node,
                                  can_apply_join_filter(node.children[0], key));
   }
   build.has_null_row = extends_probe_rows(join.kind);
+  if (join.left_keys.size() == 1 && !join.in_columns) {
+    const GroupJoin* left = find_group_join(node.children[0], join.left_keys[0]);
+    const GroupJoin* right = find_group_join(node.children[1], join.right_keys[0]);
+    build.expects_slots = left && right && left->key_space_id == right->key_space_id;
+  }
   return layout;
 }
 

@@ -43,6 +43,8 @@ struct BuildLayout {
   std::vector<bool> needs_filter;
   // Whether an all-NULL row follows the last row, for unmatched probe rows to refer to.
   bool has_null_row = false;
+  // Whether the one key comes from group-joins with the same key space on both sides.
+  bool expects_slots = false;
 };
 
 // The columns of a join's input and output batches.

@@ -40,6 +40,8 @@ JoinTable::JoinTable(BuildLayout layout, std::vector<Batch> batches, size_t max_
                 kMaxRowCount);
   }
   row_count_ = row_count;
+  has_slots_ =
+      layout_.expects_slots && chunk_rows_.try_index_build_slots(batches_, layout_.key_indexes[0]);
   if (!layout_.has_null_row) return;
   Batch& null_row = batches_.emplace_back(Batch{.row_count = 1});
   for (const TypeId type_id : layout_.type_ids) {
@@ -110,6 +112,7 @@ void JoinTable::create_indexes(std::vector<BuildJob>& jobs) {
     });
   }
   indexes_.push_back(std::make_unique<KeyIndex>(keys, row_count_, nullptr, max_task_count_));
+  if (has_slots_) indexes_[kKeys]->defer_build();
   if (!layout_.in_column_index) return;
   std::vector<Vector> extended_keys = keys;
   const Vector& in_column = extended_keys.emplace_back(get_flat_column(*layout_.in_column_index));
@@ -148,6 +151,7 @@ void JoinTable::finish_build() {
     if (column.values) byte_count_ += column.values->get_byte_count();
     if (column.codes) byte_count_ += row_count_ * sizeof(uint32_t);
   }
+  byte_count_ += chunk_rows_.get_byte_count();
   for (const auto& index : indexes_) byte_count_ += index->get_byte_count();
   for (const auto& filter : filters_) byte_count_ += filter ? row_count_ * kFilterBytesPerRow : 0;
 }

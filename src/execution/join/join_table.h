@@ -69,6 +69,8 @@ class JoinTable {
   size_t byte_count_ = 0;
   bool are_columns_started_ = false;
   bool has_payload_arrays_ = false;
+  // Whether `chunk_rows_` has indexed the build keys.
+  bool has_slots_ = false;
   std::vector<Column> columns_;
   std::vector<std::unique_ptr<KeyIndex>> indexes_;
   std::vector<std::shared_ptr<const KeyFilter>> filters_;

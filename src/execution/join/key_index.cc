@@ -132,6 +132,14 @@ MPP_VECTORIZED void clear_null_rows(const uint8_t* nulls, size_t count, uint32_t
 
 }  // namespace
 
+bool run_build_jobs(std::span<const BuildJob> jobs) {
+  for (const BuildJob& job : jobs) {
+    while (!job()) {
+    }
+  }
+  return !jobs.empty();
+}
+
 KeyIndex::KeyIndex(std::vector<Vector> keys, uint32_t row_count,
                    std::shared_ptr<uint8_t[]> is_included, size_t max_task_count)
     : keys_(std::move(keys)),
@@ -203,6 +211,7 @@ void KeyIndex::rank_keys() {
 }
 
 std::vector<BuildJob> KeyIndex::get_next_jobs() {
+  if (is_deferred_) return {};
   std::vector<BuildJob> jobs;
   const int phase = phase_++;
   const size_t partition_count = deferred_rows_by_partition_.size();
@@ -356,6 +365,14 @@ void KeyIndex::release_build_state() {
 }
 
 void KeyIndex::find_rows(std::span<const Vector> keys, std::span<uint32_t> rows) const {
+  if (is_deferred_) {
+    std::call_once(deferred_flag_, [this] {
+      deferred_index_ = std::make_unique<KeyIndex>(keys_, row_count_, is_included_, 1);
+      while (run_build_jobs(deferred_index_->get_next_jobs())) {
+      }
+    });
+    return deferred_index_->find_rows(keys, rows);
+  }
   if (keys.empty()) {
     std::ranges::fill(rows, array_[0]);
     return;

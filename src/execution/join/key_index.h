@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -17,6 +18,8 @@ inline constexpr uint32_t kNoRow = kNoId;
 
 // A resumable piece of work: does about a millisecond of it and returns whether it is complete.
 using BuildJob = std::function<bool()>;
+// Completes the jobs on this thread. Returns whether there were any.
+bool run_build_jobs(std::span<const BuildJob> jobs);
 
 // Maps a key to the rows that have it. One integer key with a small range is an array lookup; other
 // keys use a hash table of the distinct keys. Rows with equal keys form a linked list. A key with a
@@ -29,6 +32,10 @@ class KeyIndex {
 
   // Returns the jobs of the next build phase, which may run concurrently; none after the last.
   std::vector<BuildJob> get_next_jobs();
+
+  // Leaves the build to the first find_rows(), which may never come. Precondition: no job has run,
+  // no key is repeated, and one is not NULL.
+  void defer_build() { has_rows_ = is_deferred_ = true; }
 
   // Sets each element of `rows` to the first row with that row's key, or to kNoRow.
   void find_rows(std::span<const Vector> keys, std::span<uint32_t> rows) const;
@@ -68,6 +75,9 @@ class KeyIndex {
   std::shared_ptr<uint8_t[]> is_included_;
   const size_t max_task_count_;
   int phase_ = 0;
+  bool is_deferred_ = false;
+  mutable std::once_flag deferred_flag_;
+  mutable std::unique_ptr<KeyIndex> deferred_index_;
   std::atomic<bool> has_duplicates_ = false;
   std::atomic<bool> has_rows_ = false;
   std::shared_ptr<uint32_t[]> next_rows_;
