@@ -1,5 +1,7 @@
 #include "execution/aggregate/aggregation_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "execution/aggregate/percentile_accumulator.h"
@@ -92,17 +94,18 @@ void AggregationTable::allow_duplicates() {
 
 GroupedRows AggregationTable::add_batch(const Batch& batch) {
   if (batch.row_count == 0) return {};
-  const auto get_key = [&](size_t index) -> const Vector& {
-    return batch.columns[aggregation_.key_indexes[index]];
-  };
+  absl::InlinedVector<Vector, 4> keys;
+  for (const size_t index : aggregation_.key_indexes) keys.push_back(batch.columns[index]);
+  const bool has_runs = key_runs_.try_collapse_runs(keys);
   parts_.clear();
   for (size_t index = 0; index < key_columns_.size(); ++index) {
-    key_columns_[index].encode_keys(get_key(index), parts_);
+    key_columns_[index].encode_keys(keys[index], parts_);
   }
-  const GroupedRows rows = index_->find_groups(parts_, batch.row_count);
+  GroupedRows rows = index_->find_groups(parts_, has_runs ? keys[0].row_count : batch.row_count);
   for (size_t index = 0; index < key_columns_.size(); ++index) {
-    key_columns_[index].add_groups(get_key(index), rows.first_rows);
+    key_columns_[index].add_groups(keys[index], rows.first_rows);
   }
+  if (has_runs) rows = key_runs_.expand_groups(rows);
   for (const auto& accumulator : accumulators_) accumulator->add_batch(batch, rows);
   counters_.add_batch(rows);
   return rows;

@@ -5,6 +5,7 @@
 
 #include "execution/aggregate/accumulator.h"
 #include "execution/aggregate/key_column.h"
+#include "execution/aggregate/key_runs.h"
 #include "execution/operator.h"
 
 namespace mpp {
@@ -69,6 +70,7 @@ class AggregationTable {
  private:
   const Aggregation& aggregation_;
   std::vector<KeyColumn> key_columns_;
+  KeyRuns key_runs_;
   std::vector<KeyPart> parts_;
   std::optional<GroupIndex> index_;
   CounterMatrix counters_;

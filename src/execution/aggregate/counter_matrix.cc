@@ -15,7 +15,7 @@ constexpr size_t kReplicaCount = 4;
 constexpr uint32_t kMinRowsPerReplicatedGroup = 32;
 constexpr size_t kPrefetchDistance = 64;
 // Summing a run of rows of one group costs about as much as scattering this many rows.
-constexpr uint32_t kMinRowsPerRun = 128;
+constexpr uint32_t kMinRowsPerRun = 32;
 
 using Lanes4 = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
 using Lanes2 = int64_t __attribute__((vector_size(16), aligned(8), may_alias));
@@ -81,6 +81,21 @@ MPP_VECTORIZED void add_rows(const Scatter scatter) noexcept {
   }
 }
 
+// The runs of equal groups end at `last_rows`.
+template <size_t kWidth>
+MPP_VECTORIZED void add_runs(const Scatter scatter, std::span<const uint32_t> last_rows) noexcept {
+  size_t begin_row = 0;
+  for (const size_t last_row : last_rows) {
+    int64_t sums[kWidth] = {};
+    for (size_t row = begin_row; row <= last_row; ++row) {
+      for (size_t lane = 0; lane < kWidth; ++lane) sums[lane] += scatter.columns[lane][row];
+    }
+    int64_t* counters = scatter.counters + scatter.groups[last_row] * scatter.group_stride;
+    for (size_t lane = 0; lane < kWidth; ++lane) counters[lane] += sums[lane];
+    begin_row = last_row + 1;
+  }
+}
+
 }  // namespace
 
 size_t CounterMatrix::add_column() {
@@ -107,7 +122,9 @@ void CounterMatrix::scatter_addends(const GroupedRows& rows) {
     zeros_.resize(rows.row_count, 0);
     ones_.resize(rows.row_count, 1);
   }
-  const bool is_replicated = size_t{group_count_} * kMinRowsPerReplicatedGroup <= rows.row_count;
+  const bool has_runs = try_find_runs(rows);
+  const bool is_replicated =
+      !has_runs && size_t{group_count_} * kMinRowsPerReplicatedGroup <= rows.row_count;
   if (is_replicated) replicas_.assign(counters_.size() * kReplicaCount, 0);
   for (size_t first = 0; first < addends_.size(); first += kLaneCount) {
     Scatter scatter{.groups = rows.groups,
@@ -125,11 +142,11 @@ void CounterMatrix::scatter_addends(const GroupedRows& rows) {
       if (addends.values) scatter.columns[lane] = static_cast<const int64_t*>(addends.values.get());
     }
     if (width == 1) {
-      add_rows<1>(scatter);
+      has_runs ? add_runs<1>(scatter, last_rows_) : add_rows<1>(scatter);
     } else if (width == 2) {
-      add_rows<2>(scatter);
+      has_runs ? add_runs<2>(scatter, last_rows_) : add_rows<2>(scatter);
     } else {
-      add_rows<kLaneCount>(scatter);
+      has_runs ? add_runs<kLaneCount>(scatter, last_rows_) : add_rows<kLaneCount>(scatter);
     }
   }
   if (!is_replicated) return;
@@ -152,20 +169,16 @@ void CounterMatrix::add_run(uint32_t group, uint32_t begin_row, uint32_t end_row
   }
 }
 
-bool CounterMatrix::try_add_runs(const GroupedRows& rows) {
+bool CounterMatrix::try_find_runs(const GroupedRows& rows) {
   const uint32_t* groups = rows.groups;
   const auto ends_run = [=](size_t row) { return groups[row] != groups[row + 1]; };
   constexpr uint32_t kSampleRowCount = 32;
-  if (rows.row_count < kMinRowsPerRun || sum_rows<uint32_t>(kSampleRowCount, ends_run) > 1) {
+  if (rows.row_count <= kSampleRowCount || sum_rows<uint32_t>(kSampleRowCount, ends_run) > 2) {
     return false;
   }
   collect_set_rows(make_mask(rows.row_count - 1, ends_run).get(), rows.row_count - 1, last_rows_);
   if (last_rows_.size() * kMinRowsPerRun > rows.row_count) return false;
   last_rows_.push_back(rows.row_count - 1);
-  uint32_t begin_row = 0;
-  for (const uint32_t last_row : last_rows_) {
-    add_run(groups[last_row], std::exchange(begin_row, last_row + 1), last_row + 1);
-  }
   return true;
 }
 
@@ -174,7 +187,7 @@ void CounterMatrix::add_batch(const GroupedRows& rows) {
   if (addends_.empty()) return;
   if (rows.is_single_group) {
     add_run(rows.groups[0], 0, rows.row_count);
-  } else if (!try_add_runs(rows)) {
+  } else {
     scatter_addends(rows);
   }
   for (Addends& addends : addends_) addends = {};

@@ -43,8 +43,8 @@ class CounterMatrix {
 
   void resize_groups(uint32_t group_count);
   void add_run(uint32_t group, uint32_t begin_row, uint32_t end_row);
-  // Adds nothing and returns false unless the rows form long runs of equal groups.
-  bool try_add_runs(const GroupedRows& rows);
+  // Sets `last_rows_` and returns true if the rows form long runs of equal groups.
+  bool try_find_runs(const GroupedRows& rows);
   void scatter_addends(const GroupedRows& rows);
 
   std::vector<Addends> addends_;

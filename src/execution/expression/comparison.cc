@@ -30,8 +30,8 @@ void simplify_nan_comparison(Vector& numbers, Vector& constant) {
     return;
   }
   const Mask nulls = numbers.nulls;
-  numbers = generate_vector<int64_t>(TypeId::kNumeric, numbers.row_count, [](size_t) { return 0; });
-  numbers.nulls = nulls;
+  numbers = make_constant_vector(TypeId::kNumeric, "0", numbers.row_count);
+  if (nulls) (numbers = flatten_vector(numbers)).nulls = nulls;
   constant = make_constant_vector(TypeId::kNumeric, "1", numbers.row_count);
 }
 
@@ -92,7 +92,7 @@ class InListNode final : public ExpressionNode {
         generate_vector<int64_t>(TypeId::kBool, operand.row_count, [](size_t) { return 0; });
     for (Vector& element : elements_) {
       element.row_count = operand.row_count;
-      const Vector matches = compare_vectors(Comparison::kEqual, operand, element);
+      const Vector matches = flatten_vector(compare_vectors(Comparison::kEqual, operand, element));
       for_each_row(operand.row_count, [output = result.get_values<int64_t>(),
                                        is_equal = matches.get_values<int64_t>()](size_t row) {
         output[row] |= is_equal[row];
@@ -140,6 +140,17 @@ Vector compare_vectors(Comparison comparison, Vector left, Vector right) {
     simplify_nan_comparison(operands[0], operands[1]);
     simplify_nan_comparison(operands[1], operands[0]);
     unify_numerics(operands[0], operands[1]);
+  }
+
+  if (const uint32_t row_count = operands[0].row_count; row_count > 1 &&
+                                                        operands[0].layout == Layout::kConstant &&
+                                                        operands[1].layout == Layout::kConstant) {
+    const Vector first =
+        compare_vectors(is_equality ? Comparison::kEqual : Comparison::kLess,
+                        slice_rows(operands[0], 0, 1), slice_rows(operands[1], 0, 1));
+    return make_constant_vector(
+        TypeId::kBool, first.is_null(0) ? Value() : Value(*first.get_values<int64_t>() ^ inversion),
+        row_count);
   }
 
   Vector result = visit_order(operands[0], [&]<typename Order>() {

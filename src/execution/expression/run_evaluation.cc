@@ -51,21 +51,27 @@ uint32_t mark_runs(std::span<const Vector> columns, uint32_t row_count, uint8_t*
 
 }  // namespace
 
+std::vector<uint32_t> find_run_starts(std::span<const Vector> columns, uint32_t min_mean_length) {
+  const uint32_t row_count = columns[0].row_count;
+  std::vector<uint32_t> first_rows;
+  std::array<uint8_t, kSampleRowCount> sample_flags;
+  // The sample's first run may have begun long before it.
+  if (row_count < kSampleRowCount ||
+      (mark_runs(columns, kSampleRowCount, sample_flags.data()) - 1) * min_mean_length >
+          kSampleRowCount) {
+    return first_rows;
+  }
+  const Mask starts_run = allocate_array<uint8_t>(row_count);
+  if (mark_runs(columns, row_count, starts_run.get()) * min_mean_length <= row_count)
+    collect_set_rows(starts_run.get(), row_count, first_rows);
+  return first_rows;
+}
+
 Vector evaluate_per_run(std::span<const Vector> arguments,
                         absl::FunctionRef<Vector(std::span<const Vector>)> function) {
   const uint32_t row_count = arguments[0].row_count;
-  std::array<uint8_t, kSampleRowCount> sample_flags;
-  if (row_count < kSampleRowCount ||
-      mark_runs(arguments, kSampleRowCount, sample_flags.data()) * kMinMeanRunLength >
-          kSampleRowCount) {
-    return function(arguments);
-  }
-  const Mask starts_run = allocate_array<uint8_t>(row_count);
-  if (mark_runs(arguments, row_count, starts_run.get()) * kMinMeanRunLength > row_count) {
-    return function(arguments);
-  }
-  std::vector<uint32_t> first_rows;
-  collect_set_rows(starts_run.get(), row_count, first_rows);
+  std::vector<uint32_t> first_rows = find_run_starts(arguments, kMinMeanRunLength);
+  if (first_rows.empty()) return function(arguments);
   std::vector<Vector> run_arguments;
   for (const Vector& argument : arguments)
     run_arguments.push_back(select_rows(argument, first_rows));

@@ -21,8 +21,9 @@ MPP_VECTORIZED void map_narrow_codes(CodeMapping mapping, std::span<uint32_t> co
   for (uint32_t& code : codes) code = base + (code < max_code ? code : max_code) * multiplier;
 }
 
-MPP_VECTORIZED void fill_values(std::span<int64_t> values, int64_t value) {
-  for (int64_t& element : values) element = value;
+template <typename T>
+MPP_VECTORIZED void fill_values(T* values, size_t count, int64_t value) {
+  for (size_t index = 0; index < count; ++index) values[index] = static_cast<T>(value);
 }
 
 MPP_VECTORIZED void map_row_indexes(CodeMapping mapping, std::span<const uint16_t> rows,
@@ -185,22 +186,24 @@ uint32_t IntegerStream::find_lower_bound(int64_t value, uint32_t value_count) co
   return begin;
 }
 
+template <typename T>
+void IntegerStream::decode_runs(const RowSelection& selection, T* values) const {
+  if (encoding_ == Encoding::kConstant)
+    return fill_values(values, selection.get_row_count(), bounds_.min);
+  visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
+    const uint32_t row_count = selection.count_rows(begin_row, end_row);
+    fill_values(values, row_count, value);
+    values += row_count;
+  });
+}
+
 void IntegerStream::decode(const RowSelection& selection, int64_t* values) const {
   if (encoding_ == Encoding::kPacked) {
     return unpack_values(get_packed_codes(selection), mapping_, selection, values);
   }
-  if (encoding_ == Encoding::kConstant) {
-    return fill_values({values, selection.get_row_count()}, bounds_.min);
-  }
+  if (has_runs()) return decode_runs(selection, values);
   if (encoding_ == Encoding::kSequence) {
     return map_row_indexes(mapping_, selection.get_row_indexes(), values);
-  }
-  if (encoding_ == Encoding::kRunLength) {
-    return visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
-      const uint32_t row_count = selection.count_rows(begin_row, end_row);
-      fill_values({values, row_count}, value);
-      values += row_count;
-    });
   }
   if (should_expand_blocks(selection)) {
     ExpandedCodes buffer;
@@ -222,6 +225,12 @@ void IntegerStream::prefetch_rows(const RowSelection& selection) const {
 void IntegerStream::decode_narrow(const RowSelection& selection, uint32_t* values) const {
   if (encoding_ == Encoding::kPacked) {
     unpack_codes(get_packed_codes(selection), selection, values);
+    return map_narrow_codes(mapping_, {values, selection.get_row_count()});
+  }
+  if (has_runs()) return decode_runs(selection, values);
+  if (should_expand_blocks(selection)) {
+    ExpandedCodes buffer;
+    unpack_codes(expand_selected_blocks(selection, buffer), selection, values);
     return map_narrow_codes(mapping_, {values, selection.get_row_count()});
   }
   int64_t wide_values[kRowGroupRowCount + kOutputPaddingCount];

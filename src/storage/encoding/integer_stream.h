@@ -72,6 +72,11 @@ class IntegerStream {
   // Calls visit(value, first row, end row) for the runs, clipped to the words of `selection`.
   template <typename Visitor>
   void visit_runs(const RowSelection& selection, Visitor visit) const;
+  [[nodiscard]] bool has_runs() const {
+    return encoding_ == Encoding::kRunLength || encoding_ == Encoding::kConstant;
+  }
+  template <typename T>
+  void decode_runs(const RowSelection& selection, T* values) const;
   // Decodes only the blocks whose bounds do not decide the predicate.
   void filter_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
   void filter_runs(const IntegerPredicate& predicate, RowSelection& selection) const;
