@@ -19,7 +19,7 @@ PAYMENT_ROWS = """
            CASE WHEN number % 50 <> 7 THEN id % 9973 / 100.0 - 20 END::numeric(8, 2) AS amount,
            'channel ' || nullif(id % 5, 0) AS channel
     FROM generate_series({first_id}, {last_id}) id,
-         LATERAL (SELECT CASE WHEN id % 2 = 0 THEN 1 ELSE nullif(id * 7919::bigint % 3001, 9) END) n (number)
+         nullif(CASE WHEN id % 2 = 0 THEN 1 ELSE id * 7919::bigint % 3001 END, 9) number
 """
 RANGES = ["true", "day >= 2", "day < 58", "day BETWEEN 20 AND 22", "day >= 1 AND amount > 70"]
 AGGREGATES = [
@@ -127,7 +127,9 @@ def test_random_groupings_equal_postgresql(oracle, subtests, key_type):
             query = fill_template(generator, template)
             with subtests.test(query):
                 oracle.assert_same_result(query)
-        oracle.execute(generator.choice(CHANGES).format(number=generator.randrange(1000), step=step))
+        oracle.execute(
+            generator.choice(CHANGES).format(number=generator.randrange(1000), step=step)
+        )
         query = template.format(range="true", tier=1)
         with subtests.test(f"after step {step}: {query}"):
             oracle.assert_same_result(query)

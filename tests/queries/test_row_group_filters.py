@@ -47,5 +47,9 @@ def test_lookups_skip_row_groups_and_equal_postgresql(oracle, subtests):
             query = draw_lookup(column, key_count)
             with subtests.test(query):
                 oracle.assert_same_result(query)
-    for condition in ("customer_id = 7919::bigint", "customer_id IN (7919, NULL)", "amount = 79.190"):
+    for condition in (
+        "customer_id = 7919::bigint",
+        "customer_id IN (7919, NULL)",
+        "amount = 79.190",
+    ):
         assert oracle.assert_same_result(f"SELECT id FROM orders WHERE {condition}")

@@ -13,7 +13,10 @@ namespace {
 
 constexpr size_t kMaxDefinitionCount = 1024;
 
-constinit std::atomic<uint64_t> definition_use_count = 0;
+// Shorter runs would take much memory for few saved additions.
+constexpr size_t kRunBlockCount = 4;
+
+constinit std::atomic<uint64_t> serial_count = 0;
 
 bool has_constant(const Expression& expression) {
   return expression.kind == ExpressionKind::kConstant ||
@@ -114,7 +117,7 @@ class PathWriter {
 struct DefinitionUse : CachedObject {
   DefinitionUse() { charge_bytes(sizeof *this); }
 
-  const uint64_t serial = ++definition_use_count;
+  const uint64_t serial = ++serial_count;
   const std::shared_ptr<KeyCombinations> combinations = std::make_shared<KeyCombinations>();
   mutable std::atomic<bool> is_used = false;
   // The stored blocks minus the refused ones.
@@ -122,7 +125,7 @@ struct DefinitionUse : CachedObject {
 };
 
 BlockStates::BlockStates(const StateArrays& states, size_t array_count, StateFormats formats)
-    : formats_(std::move(formats)) {
+    : serial_(++serial_count), formats_(std::move(formats)) {
   for (size_t index = 0; index < array_count; ++index) {
     const std::span<const int64_t> array(states.get_array(index), states.get_size());
     const IntegerRange bounds = compute_bounds(array.data(), array.size());
@@ -135,6 +138,17 @@ BlockStates::BlockStates(const StateArrays& states, size_t array_count, StateFor
     }
   }
   charge_bytes(sizeof *this);
+}
+
+void BlockStates::copy_to(StateArrays& targets) const {
+  for (size_t index = 0; index < arrays_.size(); ++index) {
+    std::visit(
+        [&](const auto& array) {
+          for_each_row(array.size(), [input = array.data(), output = targets.get_array(index)](
+                                         size_t code) { output[code] = input[code]; });
+        },
+        arrays_[index]);
+  }
 }
 
 void BlockStates::add_to(std::span<const StateKind> kinds, StateArrays& targets) const {
@@ -171,6 +185,34 @@ std::shared_ptr<KeyCombinations> BlockDefinition::get_combinations() const {
 }
 
 void BlockDefinition::count_refused_block() const { --use_->block_balance; }
+
+std::vector<std::shared_ptr<const BlockStates>> BlockDefinition::combine_blocks(
+    const VisibleSegment& segment, std::span<const std::shared_ptr<const BlockStates>> blocks,
+    std::span<const StateKind> kinds, uint32_t entry_count) const {
+  std::vector<std::shared_ptr<const BlockStates>> totals;
+  const auto try_add_run = [&](size_t begin, size_t block_count) {
+    const auto run = blocks.subspan(begin, block_count);
+    if (block_count < 2 || std::ranges::count(run, nullptr) > 0) return false;
+    std::string version;
+    for (const auto& block : run) ByteWriter(version).write(block->get_serial());
+    totals.push_back(segment.segment->get_derived_objects().get_or_create<BlockStates>(
+        fmt::format("{}+{}", get_block_name(begin), block_count), version, [&] {
+          StateArrays states(kinds.size(), entry_count);
+          states.clear();
+          for (const auto& block : run) block->add_to(kinds, states);
+          return std::make_shared<BlockStates>(states, kinds.size(), StateFormats());
+        }));
+    return true;
+  };
+  if (try_add_run(0, blocks.size())) return totals;
+  for (size_t begin = 0; begin < blocks.size(); begin += kRunBlockCount) {
+    const size_t block_count = std::min(kRunBlockCount, blocks.size() - begin);
+    if (try_add_run(begin, block_count)) continue;
+    std::ranges::copy_if(blocks.subspan(begin, block_count), std::back_inserter(totals),
+                         [](const auto& block) { return block != nullptr; });
+  }
+  return totals;
+}
 
 std::string BlockDefinition::get_block_name(uint32_t block_index) const {
   return fmt::format("{} {}", name_, block_index);

@@ -13,15 +13,20 @@
 
 namespace mpp {
 
-// The states of one block, by dictionary code. Immutable.
+// The states of one block or of several, by dictionary code. Immutable.
 class BlockStates : public CachedObject {
  public:
   BlockStates(const StateArrays& states, size_t array_count, StateFormats formats);
 
+  // Differs from that of any other object in this process.
+  [[nodiscard]] uint64_t get_serial() const { return serial_; }
   [[nodiscard]] const StateFormats& get_formats() const { return formats_; }
+  // Overwrites `targets`.
+  void copy_to(StateArrays& targets) const;
   void add_to(std::span<const StateKind> kinds, StateArrays& targets) const;
 
  private:
+  uint64_t serial_;
   std::vector<std::variant<PooledVector<int32_t>, PooledVector<int64_t>>> arrays_;
   StateFormats formats_;
 };
@@ -48,6 +53,11 @@ class BlockDefinition {
   void store_block(const VisibleSegment& segment, uint32_t block_index,
                    std::shared_ptr<const BlockStates> states) const;
   void count_refused_block() const;
+  // Returns objects with the same total as `blocks`, in which missing blocks are null. It replaces
+  // the blocks of the whole segment, or of an aligned run, by their cached total.
+  [[nodiscard]] std::vector<std::shared_ptr<const BlockStates>> combine_blocks(
+      const VisibleSegment& segment, std::span<const std::shared_ptr<const BlockStates>> blocks,
+      std::span<const StateKind> kinds, uint32_t entry_count) const;
 
  private:
   [[nodiscard]] std::string get_block_name(uint32_t block_index) const;

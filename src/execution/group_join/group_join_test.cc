@@ -55,10 +55,9 @@ class GroupJoinTest : public testing::Test {
         rows.columns[index].nulls[row] = draw_below(index == kKey ? 999 : 3) == 0;
     }
     const std::array<ColumnNumber, kColumnCount> numbers = {1, 2, 3, 4};
-    segments_.push_back(
-        {Segment::from_bytes(encode_segment(
-            numbers, row_count, [&](size_t index) { return rows.columns[index]; }, {},
-            ParallelRunner::get_serial_runner(), numbers[kKey]))});
+    segments_.push_back({Segment::from_bytes(encode_segment(
+        numbers, row_count, [&](size_t index) { return rows.columns[index]; }, {},
+        ParallelRunner::get_serial_runner(), numbers[kKey]))});
   }
 
   int64_t draw_below(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
@@ -79,7 +78,8 @@ class GroupJoinTest : public testing::Test {
     for (const AggregateFunction function : {kSum, kCount, kMin, kMax}) {
       if (has_other_key) break;
       aggregation.aggregates.push_back(
-          {output_columns.emplace_back(builder_.add_column(TypeId::kInt64)), function, columns[kAmount]});
+          {output_columns.emplace_back(builder_.add_column(TypeId::kInt64)), function,
+           columns[kAmount]});
     }
     return builder_.make_node(aggregation, {scan}, output_columns);
   }
@@ -132,7 +132,8 @@ class GroupJoinTest : public testing::Test {
 
   void expect_same_rows(const PlanNode& root, size_t memory_limit_bytes = kUnlimitedBytes,
                         size_t thread_count = 1) {
-    const std::vector<std::string> expected = run_plan(remove_group_joins(root), kUnlimitedBytes, 1);
+    const std::vector<std::string> expected =
+        run_plan(remove_group_joins(root), kUnlimitedBytes, 1);
     EXPECT_FALSE(expected.empty());
     EXPECT_TRUE(run_plan(root, memory_limit_bytes, thread_count) == expected);
   }
@@ -162,7 +163,8 @@ TEST_F(GroupJoinTest, CachedBlocksAreUsedUntilTheirDeletionsChange) {
 TEST_F(GroupJoinTest, ResultsDoNotDependOnMemoryOrThreads) {
   for (const size_t memory_limit_bytes : {size_t{100} << 10, size_t{2} << 20, kUnlimitedBytes}) {
     const int64_t first_day = draw_below(3);
-    expect_same_rows(make_aggregation(false, first_day, 34 + draw_below(20)), memory_limit_bytes, 3);
+    expect_same_rows(make_aggregation(false, first_day, 34 + draw_below(20)), memory_limit_bytes,
+                     3);
     expect_same_rows(make_aggregation(true, first_day, 4), memory_limit_bytes, 3);
   }
 }

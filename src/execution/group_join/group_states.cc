@@ -1,5 +1,7 @@
 #include "execution/group_join/group_states.h"
 
+#include <array>
+
 #include "common/decimal.h"
 
 namespace mpp {
@@ -47,6 +49,17 @@ MPP_VECTORIZED uint64_t encode_addends(const int64_t* __restrict values, size_t 
     magnitude += std::abs(values[row]);
   }
   return magnitude;
+}
+
+// Byte i of word j of the result counts bit 8 * i + j. Precondition: there are at most 255 masks.
+MPP_VECTORIZED std::array<uint64_t, 8> count_tile_bits(std::span<const int64_t> masks) {
+  constexpr uint64_t kLowBits = 0x0101010101010101;
+  std::array<uint64_t, 8> counts{};
+  for (const uint64_t mask : masks) {
+    for (size_t shift = 0; shift < counts.size(); ++shift)
+      counts[shift] += mask >> shift & kLowBits;
+  }
+  return counts;
 }
 
 template <typename State>
@@ -165,19 +178,13 @@ void add_states(StateKind kind, std::span<const int32_t> states, int64_t* target
   add_state_array(kind, states, targets);
 }
 
-// Each byte of a word counts one position, so it holds the count of up to 255 masks.
 void count_bit_positions(std::span<const int64_t> masks, std::span<int64_t, 64> bit_counts) {
-  constexpr size_t kTileSize = 224;
-  constexpr uint64_t kLowBits = 0x0101010101010101;
+  constexpr size_t kTileSize = 248;
   for (size_t begin = 0; begin < masks.size(); begin += kTileSize) {
-    for (int shift = 0; shift < 8; ++shift) {
-      const auto counts = sum_rows<uint64_t>(
-          std::min(kTileSize, masks.size() - begin), [shift, tile = &masks[begin]](size_t row) {
-            return static_cast<uint64_t>(tile[row]) >> shift & kLowBits;
-          });
-      for (int bit = 0; bit < 64; bit += 8)
-        bit_counts[bit + shift] += static_cast<uint8_t>(counts >> bit);
-    }
+    const std::array<uint64_t, 8> counts =
+        count_tile_bits(masks.subspan(begin, std::min(kTileSize, masks.size() - begin)));
+    for (size_t bit = 0; bit < bit_counts.size(); ++bit)
+      bit_counts[bit] += static_cast<uint8_t>(counts[bit % 8] >> bit / 8 * 8);
   }
 }
 

@@ -3,11 +3,10 @@
 // The state of one aggregate of one group as a 64-bit integer, which is 0 until the group has a
 // row.
 
-#include <absl/container/inlined_vector.h>
-
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "execution/aggregate/accumulator.h"
 
@@ -36,7 +35,7 @@ struct StateFormat {
   // kSum: the sum of the absolute values.
   uint64_t magnitude = 0;
 };
-using StateFormats = absl::InlinedVector<StateFormat, 4>;
+using StateFormats = std::vector<StateFormat>;
 
 // One array of states for each aggregate, each with `size` elements.
 class StateArrays {

@@ -1,7 +1,5 @@
 #include "execution/group_join/key_combinations.h"
 
-#include "common/table_lookup.h"
-
 namespace mpp {
 namespace {
 
@@ -58,17 +56,10 @@ bool CombinationEncoder::try_encode_rows(const Batch& results, int64_t* states) 
       table_ = nullptr;
       return false;
     }
-    bit_indexes_.push_back(*bit_index);
+    bits_.push_back(int64_t{1} << *bit_index);
   }
-  if (rows.is_single_group) {
-    std::fill_n(states, results.row_count, int64_t{1} << bit_indexes_[rows.groups[0]]);
-    return true;
-  }
-  const auto bit_indexes = allocate_array<uint32_t>(results.row_count);
-  look_up_rows(bit_indexes_, rows.groups, results.row_count, bit_indexes.get());
-  for_each_row(results.row_count, [states, shifts = bit_indexes.get()](size_t row) {
-    states[row] = int64_t{1} << shifts[row];
-  });
+#pragma GCC unroll 4
+  for (uint32_t row = 0; row < rows.row_count; ++row) states[row] = bits_[rows.groups[row]];
   return true;
 }
 

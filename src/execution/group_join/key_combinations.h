@@ -43,7 +43,7 @@ class CombinationEncoder {
   // Null after a failure.
   std::unique_ptr<AggregationTable> table_;
   // By group of `table_`.
-  std::vector<uint32_t> bit_indexes_;
+  std::vector<int64_t> bits_;
 };
 
 }  // namespace mpp

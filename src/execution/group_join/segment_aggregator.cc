@@ -57,12 +57,28 @@ bool SegmentAggregator::try_bind_segment() {
     finish_segment();
     return false;
   }
-  states_ = make_empty_states();
+  // A short last block is cheaper to scan.
+  blocks_.resize((segment_->row_count + kBlockRowCount - 1 -
+                  std::min(entries.row_count / kEntriesPerScannedRow, kBlockRowCount - 1)) /
+                 kBlockRowCount);
   return true;
 }
 
 void SegmentAggregator::finish_segment() {
-  if (std::exchange(has_groups_, false)) table_.add_states(*map_, states_);
+  if (map_ && scan_->definition) {
+    const std::span<const StateKind> kinds = table_.get_state_kinds();
+    const uint32_t entry_count = map_->codes.size();
+    for (const auto& total :
+         scan_->definition->combine_blocks(*segment_, blocks_, kinds, entry_count)) {
+      if (states_.get_size() > 0) {
+        total->add_to(kinds, states_);
+      } else {
+        total->copy_to(states_ = StateArrays(kinds.size(), entry_count));
+      }
+    }
+  }
+  if (states_.get_size() > 0) table_.add_states(*map_, states_);
+  blocks_.clear();
   map_ = nullptr;
   states_ = {};
   key_column_ = nullptr;
@@ -86,11 +102,11 @@ bool SegmentAggregator::try_add_batch(const Batch& batch) {
     return false;
   }
   const std::span<const StateKind> kinds = table_.get_state_kinds();
+  if (!block_ && states_.get_size() == 0) states_ = make_empty_states();
   for (size_t index = 0; index < kinds.size(); ++index) {
     scatter_states(kinds[index], row_states->get_array(index), {key.codes.get(), batch.row_count},
                    (block_ ? block_->states : states_).get_array(index));
   }
-  has_groups_ = true;
   // The table has accepted these formats together with others.
   for (size_t index = 0; block_ && index < formats.size(); ++index)
     std::ignore = block_->formats[index].try_combine(formats[index]);
@@ -98,30 +114,30 @@ bool SegmentAggregator::try_add_batch(const Batch& batch) {
 }
 
 bool SegmentAggregator::try_add_cached_block(uint32_t block_index) {
-  const std::shared_ptr<const BlockStates> block =
+  std::shared_ptr<const BlockStates> block =
       scan_->definition.value().find_block(*segment_, block_index);
   if (!block || !try_bind_segment() || !table_.try_accept_formats(block->get_formats()))
     return false;
-  block->add_to(table_.get_state_kinds(), states_);
-  has_groups_ = true;
+  blocks_.at(block_index) = std::move(block);
   return true;
 }
 
 void SegmentAggregator::begin_block(uint32_t block_index) {
-  const uint32_t row_count = segment_->row_count - block_index * kBlockRowCount;
-  if (!try_bind_segment() || row_count < states_.get_size() / kEntriesPerScannedRow) return;
-  block_ = {block_index, make_empty_states(), StateFormats(table_.get_state_kinds().size())};
+  if (try_bind_segment() && block_index < blocks_.size())
+    block_ = {block_index, make_empty_states(), StateFormats(table_.get_state_kinds().size())};
 }
 
 void SegmentAggregator::end_block() {
   if (!block_) return;
   const std::span<const StateKind> kinds = table_.get_state_kinds();
   auto block = std::make_shared<BlockStates>(block_->states, kinds.size(), block_->formats);
-  block->add_to(kinds, states_);
   const BlockDefinition& definition = scan_->definition.value();
   if (block_->has_all_rows) {
+    blocks_[block_->block_index] = block;
     definition.store_block(*segment_, block_->block_index, std::move(block));
   } else {
+    if (states_.get_size() == 0) states_ = make_empty_states();
+    block->add_to(kinds, states_);
     definition.count_refused_block();
   }
   block_.reset();

@@ -52,7 +52,7 @@ class SegmentAggregator final : public BlockConsumer {
     bool has_all_rows = true;
   };
 
-  // Returns whether `map_` and `states_` are set for the current segment.
+  // Returns whether `map_` is set for the current segment.
   bool try_bind_segment();
   [[nodiscard]] StateArrays make_empty_states() const;
 
@@ -70,8 +70,10 @@ class SegmentAggregator final : public BlockConsumer {
   uint64_t unbound_row_count_ = 0;
   // Null until the segment is bound.
   std::shared_ptr<const SlotMap> map_;
+  // The rows outside of stored blocks. Empty until there are any.
   StateArrays states_;
-  bool has_groups_ = false;
+  // By index: the stored blocks that this task has taken, else null.
+  std::vector<std::shared_ptr<const BlockStates>> blocks_;
   std::optional<OpenBlock> block_;
 };
 

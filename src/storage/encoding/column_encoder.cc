@@ -236,12 +236,9 @@ void sort_integer_entries(Dictionary& dictionary) {
 
 // See ColumnOptions::is_grouping_key. The order of the entries keeps runs of ascending keys.
 std::optional<Dictionary> try_build_key_dictionary(const Vector& flat) {
-  constexpr uint32_t kMinRowCount = 2 * kRowGroupRowCount;
-  // With fewer repetitions, joins and filters lose more on the codes than aggregations gain.
-  constexpr uint32_t kMinRowsPerEntry = 5;
-  const uint32_t max_entry_count =
-      std::min(kMaxLargeDictionaryEntryCount, flat.row_count / kMinRowsPerEntry);
-  if (flat.row_count < kMinRowCount || has_selective_bounds<int64_t>(flat, kRowGroupRowCount) ||
+  const uint32_t max_entry_count = flat.row_count / 2;
+  if (flat.row_count < kMinKeyDictionaryRowCount ||
+      has_selective_bounds<int64_t>(flat, kRowGroupRowCount) ||
       has_too_many_values<int64_t>(flat, max_entry_count)) {
     return std::nullopt;
   }

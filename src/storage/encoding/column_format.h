@@ -23,14 +23,17 @@ inline constexpr uint8_t kHasIndexFlag = 1 << 5;
 // not be evaluated on it in advance.
 inline constexpr uint32_t kMaxSmallDictionaryEntryCount = 1 << 16;
 
+// A smaller column gets no dictionary for ColumnOptions::is_grouping_key.
+inline constexpr uint32_t kMinKeyDictionaryRowCount = 1 << 14;
+
 uint32_t compute_checksum(std::string_view bytes);
 
 struct ColumnOptions {
   // False if the checksum of the segment's header covers the column.
   bool has_checksums = true;
   bool is_lookup_column = false;
-  // Integers get an ascending dictionary if they repeat often, so that aggregations can index
-  // arrays by their codes.
+  // Integers get an ascending dictionary if at most half of them are distinct, so that aggregations
+  // can index arrays by their codes.
   bool is_grouping_key = false;
 };
 

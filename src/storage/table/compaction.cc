@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/vector_builder.h"
+#include "storage/table/key_ranges.h"
 
 namespace mpp {
 namespace {
@@ -108,12 +109,59 @@ std::vector<InputPositions> partition_rows(const MergePlan& plan, const InputPos
   return parts;
 }
 
+size_t count_positions(const InputPositions& positions) {
+  size_t row_count = 0;
+  for (const std::vector<uint32_t>& each : positions) row_count += each.size();
+  return row_count;
+}
+
+std::vector<InputPositions> divide_rows_by_key(const MergePlan& plan,
+                                               const InputPositions& positions) {
+  std::vector parts(kKeyRangeCount, InputPositions(positions.size()));
+  for (size_t input = 0; input < positions.size(); ++input) {
+    const StoredSegment& stored = *plan.inputs[input].stored;
+    const std::vector<ColumnSchema> columns = stored.segment->get_columns();
+    const ColumnSchema& key = *std::ranges::find(
+        columns, find_divisible_key(stored.metadata.design).value(), &ColumnSchema::column_number);
+    const std::vector<uint8_t> part_indexes = divide_keys(
+        stored.segment->read_rows(key, positions[input]), get_key_hash_range(stored.metadata));
+    for (size_t row = 0; row < part_indexes.size(); ++row)
+      parts[part_indexes[row]][input].push_back(positions[input][row]);
+  }
+  return parts;
+}
+
+// Returns the rows of each output.
+std::vector<InputPositions> list_parts(const MergePlan& plan) {
+  std::vector<InputPositions> key_parts = {list_surviving_rows(plan)};
+  size_t max_row_count = (count_positions(key_parts.front()) - 1) / plan.output_count + 1;
+  if (plan.divides_keys) {
+    key_parts = divide_rows_by_key(plan, key_parts.front());
+    // Frequent keys make the ranges uneven.
+    max_row_count += max_row_count / 4;
+  }
+  max_row_count = std::min<size_t>(kMaxSegmentRowCount, max_row_count);
+  std::vector<InputPositions> parts;
+  for (InputPositions& positions : key_parts) {
+    const size_t row_count = count_positions(positions);
+    if (row_count > max_row_count) {
+      const size_t part_count = (row_count - 1) / max_row_count + 1;
+      std::ranges::move(
+          partition_rows(plan, std::exchange(positions, {}), (row_count - 1) / part_count + 1),
+          std::back_inserter(parts));
+    } else if (row_count > 0) {
+      parts.push_back(std::move(positions));
+    }
+  }
+  return parts;
+}
+
 // Merges as many rows as one segment can hold.
 class Merge {
  public:
   Merge(const MergePlan& plan, const SegmentBuilder& builder, InputPositions positions)
       : plan_(plan), builder_(builder), kept_positions_(std::move(positions)) {
-    for (const std::vector<uint32_t>& each : kept_positions_) rows_.batch.row_count += each.size();
+    rows_.batch.row_count = count_positions(kept_positions_);
     for (const ColumnSchema& column : columns_)
       rows_.add_column(column.column_number, Vector{column.type.id});
     // Only the hidden, sort and key columns are in memory together. Each other column is read when
@@ -189,9 +237,7 @@ class Merge {
   // input_rows[p] is the index, among the kept rows of all inputs, of an output's position p.
   [[nodiscard]] std::vector<MergedSegment::Input> map_positions(
       std::span<const uint32_t> input_rows) const {
-    size_t kept_count = 0;
-    for (const std::vector<uint32_t>& positions : kept_positions_) kept_count += positions.size();
-    std::vector<uint32_t> output_positions(kept_count, kRemovedPosition);
+    std::vector<uint32_t> output_positions(count_positions(kept_positions_), kRemovedPosition);
     for (uint32_t position = 0; position < input_rows.size(); ++position) {
       output_positions[input_rows[position]] = position;
     }
@@ -221,17 +267,7 @@ class Merge {
 
 std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder,
                                          ParallelRunner& part_runner, PaceMergePart pace_part) {
-  InputPositions positions = list_surviving_rows(plan);
-  size_t row_count = 0;
-  for (const std::vector<uint32_t>& each : positions) row_count += each.size();
-  const size_t part_row_count =
-      std::min<size_t>(kMaxSegmentRowCount, (row_count - 1) / plan.output_count + 1);
-  std::vector<InputPositions> parts;
-  if (part_row_count == row_count) {
-    parts.push_back(std::move(positions));
-  } else {
-    parts = partition_rows(plan, std::exchange(positions, {}), part_row_count);
-  }
+  std::vector<InputPositions> parts = list_parts(plan);
   std::vector<std::vector<MergedSegment>> outputs_by_part(parts.size());
   part_runner.run_loop(parts.size(), [&](size_t index) {
     pace_part([&] {

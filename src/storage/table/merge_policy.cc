@@ -7,6 +7,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "storage/table/key_ranges.h"
+
 namespace mpp {
 namespace {
 
@@ -164,6 +166,13 @@ bool is_overlap_candidate(const Candidate& candidate, const MergePolicy& policy)
              candidate.segment->stored->metadata.row_count / 2;
 }
 
+bool have_same_columns_and_keys(const SegmentMetadata& left, const SegmentMetadata& right) {
+  const IntegerRange left_hashes = get_key_hash_range(left);
+  const IntegerRange right_hashes = get_key_hash_range(right);
+  return left.column_set_hash == right.column_set_hash && left_hashes.min == right_hashes.min &&
+         left_hashes.max == right_hashes.max;
+}
+
 // Returns segments whose cluster column has about the range of that of `seed`, or nothing. A query
 // for any value in that range reads a row group of each, but only one of their merged segment.
 std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
@@ -185,7 +194,7 @@ std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
         if (!are_ranges_similar(get_bounds(list, column).range, bounds->range)) return;
         const auto candidate = describe_candidate(table, visible.segment_id, policy);
         if (!candidate || !is_overlap_candidate(*candidate, policy) ||
-            candidate->segment->stored->metadata.column_set_hash != metadata.column_set_hash) {
+            !have_same_columns_and_keys(candidate->segment->stored->metadata, metadata)) {
           return;
         }
         if (is_mergeable(seed, policy) || is_mergeable(*candidate, policy) ||
@@ -223,6 +232,31 @@ uint64_t count_rows(std::span<const Candidate> candidates) {
 IntegerRange get_cluster_range(const Candidate& candidate) {
   const SegmentMetadata& metadata = candidate.segment->stored->metadata;
   return get_bounds(metadata.column_bounds, get_cluster_column(metadata.design)).range;
+}
+
+// Returns the kKeyRangeCount segments with too many keys that are nearest to `seed` in the cluster
+// column, or nothing. Each such merge narrows the range of hashes of all its rows.
+std::vector<Candidate> choose_key_division(Table& table, const Candidate& seed,
+                                           const MergePolicy& policy) {
+  const SegmentMetadata& metadata = seed.segment->stored->metadata;
+  std::vector<Candidate> candidates;
+  if (!needs_key_division(metadata) || needs_rewrite(table, seed, policy)) return candidates;
+  for (const auto& [segment_id, segment] :
+       table.get_segments() | std::views::reverse | std::views::take(kMaxOverlapTestCount)) {
+    const SegmentMetadata& other = segment.stored->metadata;
+    if (!needs_key_division(other) || !have_same_columns_and_keys(other, metadata) ||
+        other.design != metadata.design) {
+      continue;
+    }
+    const std::optional<Candidate> candidate = describe_candidate(table, segment_id, policy);
+    if (candidate && is_overlap_candidate(*candidate, policy)) candidates.push_back(*candidate);
+  }
+  if (candidates.size() < kKeyRangeCount) return {};
+  std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
+    return get_span(unite_ranges(get_cluster_range(candidate), get_cluster_range(seed)));
+  });
+  candidates.resize(kKeyRangeCount);
+  return candidates;
 }
 
 // Returns whether `input` would hardly widen the bounds of `target`, and is no separated core.
@@ -327,6 +361,11 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
     if (needs_search && ++search_count <= kMaxOverlapSearchCount) {
       const std::vector<Candidate> inputs = choose_overlapping(table, *candidate, policy);
       if (!inputs.empty()) return reserve_inputs(table, inputs, policy, true);
+      if (const auto divided = choose_key_division(table, *candidate, policy); !divided.empty()) {
+        MergePlan plan = reserve_inputs(table, divided, policy, false);
+        plan.divides_keys = true;
+        return plan;
+      }
       needs_search = false;
     }
     if (is_mergeable(*candidate, policy)) {

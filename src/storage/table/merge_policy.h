@@ -36,6 +36,8 @@ struct MergePlan {
   size_t output_count = 1;
   // Whether rows that lie far from the others may go to a second segment.
   bool may_separate_outliers = false;
+  // The outputs are first divided by the hashes of their keys; see key_ranges.h.
+  bool divides_keys = false;
 };
 
 // Chooses segments to merge and reserves them until finish_merge(). Requires the store's lock.

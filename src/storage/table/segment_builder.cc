@@ -12,10 +12,12 @@
 #include "common/hash.h"
 #include "common/log.h"
 #include "common/string_views.h"
+#include "storage/encoding/column_format.h"
 #include "storage/encoding/row_selection.h"
 #include "storage/files/row_id_file.h"
 #include "storage/io/segment_source.h"
 #include "storage/table/cluster_order.h"
+#include "storage/table/key_ranges.h"
 
 namespace mpp {
 namespace {
@@ -85,11 +87,24 @@ bool needs_sort_column_index(const NumberedRows& rows, const SegmentDesign& desi
   return count_distinct_in_sample(neighbors) >= kSampleRowCount / 2;
 }
 
-// Returns the distribution key if it is one column, unless the rows are sorted by it.
-std::optional<ColumnNumber> find_grouping_column(const SegmentDesign& design) {
-  const std::vector<ColumnNumber>& key = design.distribution_columns;
-  if (key.size() != 1 || key.front() == get_cluster_column(design)) return std::nullopt;
-  return key.front();
+// Returns the distribution key if it is one column that should have a dictionary. A table that
+// sorts by it after another column asks for that. Otherwise the key must repeat often, or joins and
+// filters would lose more on the codes than aggregations gain.
+std::optional<ColumnNumber> find_grouping_column(const NumberedRows& rows,
+                                                 const SegmentMetadata& metadata) {
+  constexpr size_t kMinRowsPerKey = 5;
+  if (const auto key = find_divisible_key(metadata.design)) return key;
+  const std::vector<ColumnNumber>& key = metadata.design.distribution_columns;
+  const Vector* column = key.size() == 1 ? rows.find_column(key.front()) : nullptr;
+  if (column == nullptr || metadata.row_count < kMinKeyDictionaryRowCount ||
+      get_physical_type(column->type_id) != PhysicalType::kInt64 ||
+      key.front() == get_cluster_column(metadata.design) ||
+      std::ranges::count(metadata.lookup_columns, key.front()) > 0) {
+    return std::nullopt;
+  }
+  const size_t key_count = estimate_key_count(rows.load_column(column - rows.batch.columns.data()));
+  return key_count * kMinRowsPerKey <= metadata.row_count ? std::optional(key.front())
+                                                          : std::nullopt;
 }
 
 // Dates and then integers are the columns most likely to correlate with the order of insertion.
@@ -274,11 +289,13 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
         if (const auto core = compute_core_bounds(column)) bounds_by_column[index].push_back(*core);
       }
     }
+    if (number == find_divisible_key(metadata.design))
+      std::ranges::copy(describe_keys(column), std::back_inserter(bounds_by_column[index]));
     return column;
   };
   std::string bytes =
       encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns,
-                     get_column_runner(metadata.row_count), find_grouping_column(metadata.design));
+                     get_column_runner(metadata.row_count), find_grouping_column(rows, metadata));
   for (const std::vector<ColumnBounds>& bounds : bounds_by_column)
     std::ranges::copy(bounds, std::back_inserter(metadata.column_bounds));
   metadata.decoded_byte_count = decoded_byte_count;
