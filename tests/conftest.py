@@ -9,17 +9,20 @@ import os
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle  # noqa: E402
+from harness.object_store import ObjectStore, StoreProxy, isolate_aws_environment  # noqa: E402
 from harness.scheduling import schedule_longest_first, select_quick_subset  # noqa: E402
 
 CRASH_PATTERN = re.compile(r"terminated by signal (?!9\b)\d+.*|PANIC: .*")
 LOG_TAIL_LENGTH = 3000
 
+isolate_aws_environment()
 schema_numbers = itertools.count()
 running_clusters = []
 # Removing a cluster's files takes seconds of disk waits, during which the next test can run.
@@ -161,3 +164,19 @@ def connect_reference(cluster, create_schema):
 @pytest.fixture
 def oracle(connection, connect_reference):
     return Oracle(connection, connect_reference())
+
+
+@pytest.fixture(scope="session")
+def object_store(tmp_path_factory):
+    """An S3-compatible store on loopback, shared by the tests of one pytest process."""
+    directory = tmp_path_factory.mktemp("store")
+    with closing(ObjectStore(directory)) as store:
+        store.wait_until_ready()
+        yield store
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def store_proxy(object_store):
+    with closing(StoreProxy(object_store)) as proxy:
+        yield proxy

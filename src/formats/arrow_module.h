@@ -9,16 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "formats/file_types.h"
+#include "formats/object_store.h"
 
 namespace mpp {
-
-class InputStream {
- public:
-  virtual ~InputStream() = default;
-  // Returns the number of bytes, or 0 at the end.
-  virtual size_t read_bytes(char* buffer, size_t capacity) = 0;
-};
 
 // Bounds the memory that Arrow allocates for one reader, and each string that the reader appends
 // to.
@@ -112,8 +105,8 @@ struct ArrowModule {
   std::unique_ptr<InputStream> (*decompress_stream)(std::unique_ptr<InputStream> input,
                                                     Compression compression,
                                                     const std::string& path);
-  // Takes ownership of `descriptor`.
-  std::unique_ptr<ParquetFile> (*open_parquet_file)(int descriptor, const std::string& path,
+  std::unique_ptr<ParquetFile> (*open_parquet_file)(std::unique_ptr<FileReader> reader,
+                                                    const std::string& path,
                                                     const std::vector<TargetColumn>& columns,
                                                     MemoryLimit limit);
   // The result has that one row group.
@@ -125,6 +118,8 @@ struct ArrowModule {
   std::string (*encode_row_group)(const FileEncoding& encoding,
                                   std::span<const ColumnValues> columns);
   std::unique_ptr<ParquetAssembler> (*make_parquet_assembler)(const FileEncoding& encoding);
+  std::unique_ptr<ObjectStore> (*open_object_store)(const StoreAccess& access,
+                                                    CancelCheck check_cancel);
 };
 
 }  // namespace mpp

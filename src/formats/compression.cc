@@ -1,5 +1,6 @@
 #include "formats/compression.h"
 
+#include <absl/strings/match.h>
 #include <arrow/util/compression.h>
 #include <zstd.h>
 
@@ -30,11 +31,16 @@ class DecompressedStream final : public InputStream {
         if (is_at_end_) return 0;
         check_status(decompressor_->Reset(), path_);
       }
-      const auto result = get_result_value(
-          decompressor_->Decompress(
-              std::ssize(pending_), reinterpret_cast<const uint8_t*>(pending_.data()),
-              static_cast<int64_t>(capacity), reinterpret_cast<uint8_t*>(buffer)),
-          path_);
+      const auto outcome = decompressor_->Decompress(
+          std::ssize(pending_), reinterpret_cast<const uint8_t*>(pending_.data()),
+          static_cast<int64_t>(capacity), reinterpret_cast<uint8_t*>(buffer));
+      if (absl::StrContains(outcome.status().message(), "Frame requires too much memory")) {
+        throw Error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("file \"{}\" needs a zstd window of more than 128 MB", path_), "",
+                    "Read it with PROGRAM 'zstd -dc --long=31 FILE', or compress it with --long=27 "
+                    "or less.");
+      }
+      const auto result = get_result_value(outcome, path_);
       pending_.remove_prefix(result.bytes_read);
       if (result.bytes_written > 0) return result.bytes_written;
       if (result.bytes_read == 0 && !decompressor_->IsFinished())
@@ -79,9 +85,9 @@ std::string compress_bytes(std::string_view bytes, Compression compression) {
 }
 
 arrow::Compression::type get_codec_type(Compression compression) {
-  constexpr arrow::Compression::type kTypes[] = {arrow::Compression::UNCOMPRESSED,
-                                                 arrow::Compression::GZIP, arrow::Compression::ZSTD,
-                                                 arrow::Compression::SNAPPY};
+  constexpr arrow::Compression::type kTypes[] = {
+      arrow::Compression::UNCOMPRESSED, arrow::Compression::GZIP, arrow::Compression::ZSTD,
+      arrow::Compression::SNAPPY, arrow::Compression::BZ2};
   return kTypes[static_cast<int>(compression)];
 }
 

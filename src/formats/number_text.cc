@@ -14,12 +14,27 @@ std::string get_significant_digits(std::string_view number) {
   return digits.erase(0, digits.find_first_not_of('0'));
 }
 
-// Returns whether the nearest Float is printed with the digits of `number`.
+// Returns whether the nearest Float has the value of `number`. A fraction such as 0.1 has no exact
+// Float, so for one it suffices that the Float is printed with the same digits.
 template <typename Float>
 bool keeps_digits(std::string_view number) {
   Float value = 0;
   std::from_chars(number.data(), number.data() + number.size(), value);
-  return get_significant_digits(fmt::to_string(value)) == get_significant_digits(number);
+  const std::string digits = get_significant_digits(number);
+  const size_t point = number.find('.');
+  const bool has_fraction =
+      point != number.npos && number.find_first_not_of('0', point + 1) != number.npos;
+  if (has_fraction && get_significant_digits(fmt::to_string(value)) == digits) return true;
+  // No Float has more significant digits. The smallest double needs 774 characters.
+  constexpr int kExactPrecision = 767;
+  char text[800];
+  const int precision = has_fraction ? kExactPrecision : 0;
+  const char* end =
+      std::to_chars(text, std::end(text), value,
+                    has_fraction ? std::chars_format::scientific : std::chars_format::fixed,
+                    precision)
+          .ptr;
+  return get_significant_digits({text, end}) == digits;
 }
 
 }  // namespace

@@ -1,16 +1,20 @@
 #include "formats/parquet_reader.h"
 
-#include <arrow/io/file.h>
+#include <arrow/array/util.h>
 #include <arrow/record_batch.h>
+#include <arrow/scalar.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "formats/arrow_input.h"
 #include "formats/arrow_status.h"
 #include "formats/column_names.h"
 #include "formats/footer_limits.h"
+#include "formats/hive_partitions.h"
 #include "formats/int96_rounding.h"
 #include "formats/limited_memory_pool.h"
 #include "formats/packed_row_group.h"
@@ -21,6 +25,7 @@ namespace {
 
 constexpr int64_t kMaxBatchRowCount = 4096;
 constexpr int64_t kBatchBytes = 1 << 20;
+constexpr size_t kMaxRemoteBufferBytes = size_t{4} << 20;
 
 // Escapes the end of `line`, from `offset` on, for COPY's text format.
 void escape_field(std::string& line, size_t offset) {
@@ -48,6 +53,8 @@ struct Column {
   std::string field_name;
   SourceType source;
   bool has_int96 = false;
+  // The value in all rows, if the file lacks the column.
+  std::shared_ptr<arrow::Scalar> constant;
 };
 
 struct BatchReaders {
@@ -110,8 +117,13 @@ class ArrowRowGroupReader final : public RowGroupReader {
     if (row_count == 0) return 0;
     check_status(batch->Validate(), path_);
     if (batches_.int96_columns) round_timestamps(*batch);
-    for (const Column& column : columns_)
-      values_.push_back(batch->GetColumnByName(column.field_name));
+    for (const Column& column : columns_) {
+      values_.push_back(column.constant ? get_result_value(arrow::MakeArrayFromScalar(
+                                                               *column.constant, row_count,
+                                                               arrow::system_memory_pool()),
+                                                           path_)
+                                        : batch->GetColumnByName(column.field_name));
+    }
     return row_count;
   }
 
@@ -172,13 +184,18 @@ class ArrowRowGroupReader final : public RowGroupReader {
 
 class ArrowParquetFile final : public ParquetFile {
  public:
-  ArrowParquetFile(int descriptor, std::string path, const std::vector<TargetColumn>& columns,
-                   MemoryLimit limit)
+  ArrowParquetFile(std::unique_ptr<FileReader> reader, std::string path,
+                   const std::vector<TargetColumn>& columns, MemoryLimit limit)
       : pool_(std::move(limit)), path_(std::move(path)) {
-    input_ = get_result_value(arrow::io::ReadableFile::Open(descriptor, &pool_), path_);
-    check_footer_limits(*input_, path_, pool_.get_max_bytes());
     parquet::ReaderProperties properties(&pool_);
     properties.enable_buffered_stream();
+    if (reader->is_remote()) {
+      const size_t column_bytes = pool_.get_max_bytes() / 4 / (columns.size() + 1);
+      properties.set_buffer_size(
+          static_cast<int64_t>(std::min(column_bytes, kMaxRemoteBufferBytes)));
+    }
+    input_ = std::make_shared<ArrowInput>(std::move(reader), pool_);
+    check_footer_limits(*input_, path_, pool_.get_max_bytes());
     open_file(properties, nullptr, columns, 0);
     if (row_offsets_.back() == metadata_->num_rows()) return;
     throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has {} rows, but its footer says {}",
@@ -242,7 +259,10 @@ class ArrowParquetFile final : public ParquetFile {
     // Arrow crashes when it serializes such a footer without a key.
     if (metadata_->is_encryption_algorithm_set())
       check_status(arrow::Status::Invalid("encrypted files are not supported"), path_);
-    for (const TargetColumn& target : columns) add_column(target);
+    size_t match_count = 0;
+    for (const TargetColumn& target : columns) match_count += try_add_column(target) ? 1 : 0;
+    if (match_count == 0 && !columns.empty())
+      throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has none of the columns", path_);
     // Two target columns whose names differ in case can match one field.
     for (std::vector<int>* indexes : {&leaf_indexes_, &int96_leaf_indexes_}) {
       std::ranges::sort(*indexes);
@@ -259,27 +279,45 @@ class ArrowParquetFile final : public ParquetFile {
     }
   }
 
-  // Prefers the exact name to a similar one.
-  [[nodiscard]] const parquet::arrow::SchemaField& find_field(const std::string& name) const {
+  // Prefers the exact name to a similar one. Returns null if there is neither.
+  [[nodiscard]] const parquet::arrow::SchemaField* find_field(const std::string& name) const {
     const auto& fields = file_->manifest().schema_fields;
     for (const bool is_exact : {true, false}) {
       const auto has_name = [&](const parquet::arrow::SchemaField& field) {
         return is_exact ? field.field->name() == name : is_similar_name(field.field->name(), name);
       };
       const auto match_count = std::ranges::count_if(fields, has_name);
-      if (match_count == 1) return *std::ranges::find_if(fields, has_name);
+      if (match_count == 1) return &*std::ranges::find_if(fields, has_name);
       if (match_count > 1) {
         throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has {} columns named \"{}\"", path_,
                     match_count, name);
       }
     }
-    throw Error(sqlstate::kBadCopyFileFormat,
-                fmt::format("file \"{}\" has no column \"{}\"", path_, name), "",
-                "List the columns to load after the table's name.");
+    return nullptr;
   }
 
-  void add_column(const TargetColumn& target) {
-    const parquet::arrow::SchemaField& field = find_field(target.name);
+  // Returns false if it has added NULL for an optional column.
+  bool try_add_column(const TargetColumn& target) {
+    if (const parquet::arrow::SchemaField* field = find_field(target.name)) {
+      add_stored_column(target, *field);
+      return true;
+    }
+    Column& column =
+        columns_.emplace_back(target, target.name, SourceType{SourceType::Meaning::kString});
+    column.constant = arrow::MakeNullScalar(arrow::utf8());
+    for (const PartitionValue& value : partition_values_ | std::views::reverse) {
+      if (!is_similar_name(value.name, target.name)) continue;
+      if (value.text) column.constant = arrow::MakeScalar(*value.text);
+      return true;
+    }
+    if (target.is_optional) return false;
+    throw Error(sqlstate::kBadCopyFileFormat,
+                fmt::format("file \"{}\" has no column \"{}\"", path_, target.name), "",
+                "List the columns to load after the table's name, or add the option "
+                "ALLOW_MISSING_COLUMNS.");
+  }
+
+  void add_stored_column(const TargetColumn& target, const parquet::arrow::SchemaField& field) {
     const parquet::SchemaDescriptor& schema = *file_->manifest().descr;
     std::vector<int> leaves;
     add_leaves(field, leaves);
@@ -299,6 +337,7 @@ class ArrowParquetFile final : public ParquetFile {
 
   LimitedMemoryPool pool_;
   const std::string path_;
+  const std::vector<PartitionValue> partition_values_ = list_partition_values(path_);
   std::shared_ptr<arrow::io::RandomAccessFile> input_;
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
@@ -313,10 +352,11 @@ class ArrowParquetFile final : public ParquetFile {
 
 }  // namespace
 
-std::unique_ptr<ParquetFile> open_parquet_file(int descriptor, const std::string& path,
+std::unique_ptr<ParquetFile> open_parquet_file(std::unique_ptr<FileReader> reader,
+                                               const std::string& path,
                                                const std::vector<TargetColumn>& columns,
                                                MemoryLimit limit) {
-  return std::make_unique<ArrowParquetFile>(descriptor, path, columns, std::move(limit));
+  return std::make_unique<ArrowParquetFile>(std::move(reader), path, columns, std::move(limit));
 }
 
 std::unique_ptr<ParquetFile> open_packed_row_group(std::string bytes,

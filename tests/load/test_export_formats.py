@@ -110,7 +110,7 @@ def test_json_spelling(connection, method):
         ("(SELECT timestamp '294276-01-01') TO '{}' (FORMAT parquet)", "after the year"),
         ("t TO '{}' (COMPRESSION snappy)", "must be gzip, zstd or none"),
         ("t TO STDOUT (COMPRESSION gzip)", "requires a file"),
-        ("t TO 's3://bucket/f' (FORMAT parquet)", "does not support s3:// URLs"),
+        ("t TO 'gs://bucket/f' (FORMAT parquet)", '"gs:/" is not supported'),
     ],
 )
 def test_refusals(connection, directory, statement, message):

@@ -119,7 +119,7 @@ def test_parquet_glob_and_errors(connection, directory):
     assert "no file matches" in get_load_error(connection, directory / "*.csv")
     assert "not a regular file" in get_load_error(connection, directory / "*")
     assert '"header" with FORMAT' in get_load_error(connection, path, "FORMAT parquet, HEADER")
-    assert "does not support s3:// URLs" in get_load_error(connection, "s3://bucket/f")
+    assert '"gs:/" is not supported' in get_load_error(connection, "gs://bucket/f")
 
 
 def test_csv_files_with_different_conventions(connection, directory):

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "common/types.h"
+#include "common/url.h"
 
 namespace mppctl {
 namespace {
@@ -50,6 +51,14 @@ T get_value(const toml::table& table, std::string_view key, std::optional<T> fal
               std::is_same_v<T, bool> ? "true or false"
               : std::is_integral_v<T> ? "an integer"
                                       : "a string");
+}
+
+// Returns an empty string if the table lacks the key.
+std::string get_local_path(const toml::table& table, std::string_view key) {
+  auto path = get_value<std::string>(table, key, "");
+  if (!mpp::find_url_scheme(path).empty())
+    throw_error("\"{}\" must be a local path, not a URL", key);
+  return path;
 }
 
 const toml::table& require_table(const toml::node* node, std::string_view key) {
@@ -98,7 +107,7 @@ NodeConfig parse_node(const toml::table& table, std::string default_name, bool i
 
 std::string read_credential(const toml::table& table, const std::string& key,
                             const fs::path& config_path) {
-  const auto file_name = get_value<std::string>(table, key + "_file", "");
+  const auto file_name = get_local_path(table, key + "_file");
   auto credential = get_value<std::string>(table, key, "");
   if (file_name.empty() && credential.empty()) return "";
   const fs::path path = file_name.empty() ? config_path : config_path.parent_path() / file_name;
@@ -192,7 +201,7 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
                        .secret = read_credential(table, "secret", path),
                        .password = read_credential(table, "password", path)};
   if (table.contains("directory")) {
-    config.directory = path.parent_path() / get_value<std::string>(table, "directory");
+    config.directory = path.parent_path() / get_local_path(table, "directory");
   }
   add_settings(table.get("settings"), "", config.settings);
   if (const toml::array* names = table["set_options"].as_array()) {

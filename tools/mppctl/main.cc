@@ -2,18 +2,29 @@
 #include <CLI/CLI.hpp>
 
 #include "common/types.h"
+#include "common/url.h"
 #include "mppctl/commands.h"
 #include "mppctl/retained_files.h"
 
 namespace mppctl {
 namespace {
 
+// A path library would take a URL for a relative path. Its remainder can contain credentials.
+std::string refuse_url(const std::string& value) {
+  const std::string_view scheme = mpp::find_url_scheme(value);
+  if (scheme.empty()) return "";
+  return fmt::format("expected a local path, but got a URL that starts with \"{}:/\"", scheme);
+}
+
 CLI::App* add_cluster_command(CLI::App& application, const char* name, const char* description,
                               void (*run_command)(const Options&), Options& options) {
   CLI::App* command = application.add_subcommand(name, description);
-  command->add_option("--dir", options.directory, "Directory of the cluster on this machine");
-  CLI::Option* config = command->add_option("--config", options.config_path,
-                                            "TOML file that describes a cluster on several hosts");
+  command->add_option("--dir", options.directory, "Directory of the cluster on this machine")
+      ->check(refuse_url);
+  CLI::Option* config = command
+                            ->add_option("--config", options.config_path,
+                                         "TOML file that describes a cluster on several hosts")
+                            ->check(refuse_url);
   CLI::Option* host =
       command->add_option("--host", options.host, "This machine's name in the --config file");
   host->needs(config);
@@ -56,9 +67,12 @@ void add_commands(CLI::App& application, Options& options) {
   backup
       ->add_option("--to", options.backup_directory,
                    "Absent or empty directory, or that of an interrupted backup")
+      ->check(refuse_url)
       ->required();
-  backup->add_option("--base", options.base_backup_directory,
-                     "Earlier backup whose unchanged files are hard-linked instead of copied");
+  backup
+      ->add_option("--base", options.base_backup_directory,
+                   "Earlier backup whose unchanged files are hard-linked instead of copied")
+      ->check(refuse_url);
   backup->add_flag("--on-nodes", options.is_backup_on_nodes,
                    "Make each data node write its part to --to on its own machine");
   CLI::App* restore = add_cluster_command(
@@ -75,7 +89,9 @@ void add_commands(CLI::App& application, Options& options) {
       ->allow_extra_args(false);
   verify->callback([&options] { verify_backup(options); });
   for (CLI::App* command : {restore, verify}) {
-    command->add_option("--from", options.backup_directory, "Directory of the backup")->required();
+    command->add_option("--from", options.backup_directory, "Directory of the backup")
+        ->check(refuse_url)
+        ->required();
   }
   for (CLI::App* command : {backup, restore}) command->remove_option(command->get_option("--node"));
 
@@ -144,7 +160,9 @@ void add_commands(CLI::App& application, Options& options) {
 
   CLI::App* copy = application.add_subcommand(
       "copy-runtime", "Copy the programs, libraries and time zones to a relocatable directory");
-  copy->add_option("directory", options.directory, "Output directory")->required();
+  copy->add_option("directory", options.directory, "Output directory")
+      ->check(refuse_url)
+      ->required();
   copy->callback([&options] { copy_runtime(find_runtime(), get_cluster_directory(options)); });
 }
 

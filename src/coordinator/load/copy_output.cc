@@ -193,13 +193,15 @@ void redirect_copied_rows(QueryDesc* query) {
 
 void set_copied_table(Oid table_oid) { copied_table_oid = table_oid; }
 
-uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
-                         FileEncoding encoding) {
+uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement, FileEncoding encoding,
+                         const std::optional<StoreAccess>& access) {
   std::string export_id = generate_export_id();
   std::vector<CopySource> targets =
       assign_export_targets(statement.filename, statement.is_program, export_id);
-  // Two exports must not both find that their programs' outputs do not exist yet.
-  if (statement.is_program) lock_source_files(targets, ExclusiveLock);
+  set_store_access(targets, access);
+  // Two exports must not both find that their outputs do not exist yet.
+  const bool needs_new_names = statement.is_program || access;
+  if (needs_new_names) lock_source_files(targets, ExclusiveLock);
   CopyToState state = begin_query_copy(parse_state, statement, receive_postgres_line);
   const std::optional<OutputColumns> columns = describe_output_columns(*state, encoding);
   for (CopySource& target : targets) target.encoding = encoding;
@@ -217,7 +219,7 @@ uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
   const uint64_t row_count = call_postgres([&] { return DoCopyTo(state); });
   if (!is_published) refuse_coordinator_rows();
   call_postgres([&] { EndCopyTo(state); });
-  if (statement.is_program) unlock_source_files(targets, ExclusiveLock);
+  if (needs_new_names) unlock_source_files(targets, ExclusiveLock);
   last_export_id = std::move(export_id);
   return row_count;
 }

@@ -17,7 +17,8 @@ void set_copied_table(Oid table_oid);
 
 // Runs COPY TO with ON_NODES, and returns the row count. `statement` has a query. Throws Error or
 // PostgresError.
-uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement, FileEncoding encoding);
+uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement, FileEncoding encoding,
+                         const std::optional<StoreAccess>& access);
 
 // Calls BeginCopyTo() for the statement's query. A callback replaces the statement's output.
 CopyToState begin_query_copy(ParseState* parse_state, const CopyStmt& statement,

@@ -1,7 +1,9 @@
 #include "coordinator/load/copy_statement.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 
+#include "common/url.h"
 #include "coordinator/catalog/heap_conversions.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
@@ -11,8 +13,11 @@
 #include "coordinator/load/encoded_output.h"
 #include "coordinator/load/file_input.h"
 #include "coordinator/load/parallel_copy.h"
+#include "coordinator/load/program_outputs.h"
 #include "coordinator/load/row_reader.h"
 #include "coordinator/load/source_nodes.h"
+#include "coordinator/load/spooled_input.h"
+#include "coordinator/load/store_servers.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 #include "postgres/postgres_objects.h"
@@ -201,6 +206,8 @@ struct NodeOptions {
   bool is_on_nodes = false;
   std::optional<int> input_count;
   std::optional<int> part_count;
+  // ON_NODES for a URL without {node_index}: whether the nodes take the matching objects as parts.
+  std::optional<bool> reads_objects;
 };
 
 // C-style code, as are the functions below. Returns the other options.
@@ -209,6 +216,7 @@ List* extract_node_options(const CopyStmt& statement, NodeOptions& node_options)
   foreach_node(DefElem, option, statement.options) {
     if (option->defname == kNodesOptionName) {
       node_options.is_on_nodes = defGetBoolean(option);
+      node_options.reads_objects = node_options.is_on_nodes;
     } else if (option->defname == kInputCountOptionName || option->defname == kPartsOptionName) {
       if (node_options.input_count || node_options.part_count)
         errorConflictingDefElem(option, nullptr);
@@ -224,12 +232,19 @@ List* extract_node_options(const CopyStmt& statement, NodeOptions& node_options)
             errmsg("%s requires COPY FROM with ON_NODES",
                    node_options.part_count ? "PARTS" : "INPUT_COUNT"));
   }
+  if (statement.is_from && statement.filename != nullptr && !statement.is_program &&
+      is_object_url(statement.filename) && !node_options.input_count && !node_options.part_count &&
+      !absl::StrContains(statement.filename, kNodeIndexPlaceholder)) {
+    node_options.is_on_nodes = false;
+  }
   return other_options;
 }
 
 bool has_source_privilege(const CopyStmt& statement) {
   const Oid file_role = statement.is_from ? ROLE_PG_READ_SERVER_FILES : ROLE_PG_WRITE_SERVER_FILES;
+  // resolve_store_access() checks the privileges for a URL.
   return statement.filename == nullptr ||
+         (!statement.is_program && is_object_url(statement.filename)) ||
          has_privs_of_role(GetUserId(),
                            statement.is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : file_role);
 }
@@ -283,6 +298,19 @@ void check_column_privileges(ParseState* parse_state, RTEPermissionInfo* permiss
   ExecCheckPermissions(parse_state->p_rtable, parse_state->p_rteperminfos, true);
 }
 
+std::optional<StoreAccess> resolve_access(const FileOptions& options, StoreUse use) {
+  if (!options.is_url) return std::nullopt;
+  return resolve_store_access(options.server_name, use);
+}
+
+CopyFormat describe_input_format(CopyFromState state, const FileOptions& options) {
+  CopyFormat format = describe_copy_format(state, options.format);
+  if (options.allows_missing_columns) require_lake_version("ALLOW_MISSING_COLUMNS");
+  for (TargetColumn& column : format.target_columns)
+    column.is_optional = options.allows_missing_columns;
+  return format;
+}
+
 // Returns the row count, or nullopt to leave the statement to PostgreSQL.
 std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptions& node_options,
                                       const FileOptions& file_options, ParseState* parse_state) {
@@ -300,7 +328,10 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
   PreventCommandIfParallelMode("COPY FROM");
   const bool reads_on_nodes = node_options.is_on_nodes;
   if (reads_on_nodes) require_file_or_program(statement);
-  const bool has_callback = reads_on_nodes || file_options.needs_file_input;
+  const bool is_spooled =
+      file_options.needs_file_input && (statement.filename == nullptr || statement.is_program);
+  const bool has_callback =
+      reads_on_nodes || (file_options.needs_file_input && !statement.is_program);
   CopyFromState state = BeginCopyFrom(
       parse_state, relation, filter, has_callback ? nullptr : statement.filename,
       statement.is_program && !reads_on_nodes, has_callback ? supply_binary_header : nullptr,
@@ -320,22 +351,31 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
     set_config_option("array_nulls", "on", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0,
                       false);
   const uint64_t row_count = call_cpp([&] {
+    const std::optional<StoreAccess> access = resolve_access(file_options, StoreUse::kRead);
     NodeInputs node_inputs;
+    std::optional<InputFiles> input_files;
     if (node_options.part_count) {
       node_inputs =
           list_import_parts(statement.filename, statement.is_program, *node_options.part_count);
     } else if (reads_on_nodes) {
       node_inputs =
           assign_import_sources(statement.filename, statement.is_program, node_options.input_count);
+    } else if (file_options.needs_file_input) {
+      input_files = is_spooled ? spool_copy_input(state) : InputFiles(statement.filename, access);
+      if (access) node_inputs = choose_object_parts(*input_files, node_options.reads_objects);
     }
     std::vector<CopySource>& sources = node_inputs.sources;
-    for (CopySource& source : sources)
+    for (CopySource& source : sources) {
       source.encoding.compression = file_options.get_compression(source.text);
+      if (source.encoding.compression == Compression::kBzip2)
+        require_lake_version("bzip2 with ON_NODES");
+    }
+    set_store_access(sources, access);
     lock_source_files(sources, ShareLock);
-    const CopyFormat format = describe_copy_format(state, file_options.format);
+    const CopyFormat format = describe_input_format(state, file_options);
     std::unique_ptr<FileInput> files;
-    if (file_options.needs_file_input)
-      files = std::make_unique<FileInput>(state, statement.filename, format, file_options);
+    if (input_files && sources.empty())
+      files = std::make_unique<FileInput>(state, std::move(*input_files), format, file_options);
     const uint64_t copied_row_count = CopyFeeder(state, format, node_inputs, files.get())
                                           .run_copy(reject_table ? &*reject_table : nullptr);
     unlock_source_files(sources, ShareLock);
@@ -411,8 +451,9 @@ std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
   if (writes_on_nodes) require_file_or_program(statement);
   return call_cpp([&] {
     const FileEncoding encoding{file_options.format, *file_options.compression};
-    return writes_on_nodes ? export_on_nodes(parse_state, statement, encoding)
-                           : export_encoded_rows(parse_state, statement, encoding);
+    const std::optional<StoreAccess> access = resolve_access(file_options, StoreUse::kWrite);
+    return writes_on_nodes ? export_on_nodes(parse_state, statement, encoding, access)
+                           : export_encoded_rows(parse_state, statement, encoding, access);
   });
 }
 
@@ -444,6 +485,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
 }
 
 void define_copy_settings() {
+  initialize_store_servers();
   DefineCustomIntVariable("mpp.copy_chunk_size",
                           "Size of the parts of a COPY input that the data nodes parse.",
                           "The coordinator itself parses a shorter input.", &chunk_bytes, 256 << 10,

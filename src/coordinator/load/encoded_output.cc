@@ -5,6 +5,7 @@
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/line_plan.h"
 #include "coordinator/query/session_memory.h"
+#include "execution/load/arrow_loader.h"
 #include "execution/load/file_encoder.h"
 #include "postgres/error_boundary.h"
 
@@ -26,12 +27,14 @@ class EncodedOutput;
 // Of the innermost COPY; PostgreSQL's callbacks have no argument.
 EncodedOutput* current_output;
 
-// Writes to the client, the file or the program that PostgreSQL has opened. The rows are encoded by
-// the data nodes, or else here.
+// Writes to an object, or to the client, the file or the program that PostgreSQL has opened. The
+// rows are encoded by the data nodes, or else here.
 class EncodedOutput {
  public:
-  EncodedOutput(CopyToStateData& state, FileEncoding encoding)
+  // `object` may be null.
+  EncodedOutput(CopyToStateData& state, FileEncoding encoding, ObjectWriter* object)
       : state_(state),
+        object_(object),
         encoding_(std::move(encoding)),
         columns_(describe_output_columns(state, encoding_)),
         encoder_(encoding_, get_session_memory_budget()),
@@ -123,6 +126,7 @@ class EncodedOutput {
 
   void write_bytes(std::string_view bytes) {
     count_copied_rows(*state_.query, {.byte_count = bytes.size()});
+    if (object_ != nullptr) return object_->write_bytes(bytes);
     call_postgres([&] {
       if (state_.file != nullptr) {
         if (fwrite(bytes.data(), 1, bytes.size(), state_.file) == bytes.size()) return;
@@ -140,6 +144,7 @@ class EncodedOutput {
   }
 
   CopyToStateData& state_;
+  ObjectWriter* const object_;
   FileEncoding encoding_;
   std::optional<OutputColumns> columns_;
   FileEncoder encoder_;
@@ -151,11 +156,21 @@ class EncodedOutput {
 }  // namespace
 
 uint64_t export_encoded_rows(ParseState* parse_state, const CopyStmt& statement,
-                             FileEncoding encoding) {
-  CopyToState state = begin_query_copy(parse_state, statement, nullptr);
-  EncodedOutput output(*state, std::move(encoding));
+                             FileEncoding encoding, const std::optional<StoreAccess>& access) {
+  std::unique_ptr<ObjectStore> store;
+  std::unique_ptr<ObjectWriter> object;
+  copy_data_dest_cb discard_bytes = nullptr;
+  if (access) {
+    store = load_arrow_module().open_object_store(*access, check_for_interrupts);
+    object = store->create_object(statement.filename);
+    // It only keeps PostgreSQL from opening a file; EncodedOutput takes all output.
+    discard_bytes = [](void* /*bytes*/, int /*byte_count*/) {};
+  }
+  CopyToState state = begin_query_copy(parse_state, statement, discard_bytes);
+  EncodedOutput output(*state, std::move(encoding), object.get());
   const uint64_t row_count = output.run_copy();
   call_postgres([&] { EndCopyTo(state); });
+  if (object) object->publish_object();
   return row_count;
 }
 

@@ -38,6 +38,12 @@ class ExportPublication {
       lock_source_files(targets_, ExclusiveLock);
       run_replacement([this] { replace_files(); });
       unlock_source_files(targets_, ExclusiveLock);
+    } else if (targets_[0].store_access) {
+      run_replacement([this] {
+        interrupt_deadline_ = Clock::now() + kMaxInterruptDelay;
+        run_step(ExportStep::kPublish);
+        run_step(ExportStep::kClose);
+      });
     } else {
       run_step(ExportStep::kPublish);
       run_step(ExportStep::kClose);

@@ -1,7 +1,5 @@
 #include "coordinator/load/file_input.h"
 
-#include <unistd.h>
-
 #include "coordinator/query/session_memory.h"
 #include "execution/expression_evaluator.h"
 #include "postgres/error_boundary.h"
@@ -17,42 +15,21 @@ namespace {
 
 constexpr size_t kReadBytes = 256 << 10;
 
-class PlainFileReader final : public InputStream {
- public:
-  explicit PlainFileReader(const LocalFile& file)
-      : path_(file.path), descriptor_(open_input_file(file)) {}
-  PlainFileReader(const PlainFileReader&) = delete;
-  ~PlainFileReader() override { close(descriptor_); }
-
-  size_t read_bytes(char* buffer, size_t capacity) override {
-    check_for_interrupts();
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor_, buffer, capacity));
-    if (byte_count >= 0) return byte_count;
-    throw_error(sqlstate::kIoError, "could not read file \"{}\": {}", path_,
-                std::generic_category().message(errno));
-  }
-
- private:
-  const std::string path_;
-  const int descriptor_;
-};
-
 }  // namespace
 
-FileInput::FileInput(CopyFromState state, const std::string& pattern, CopyFormat format,
-                     FileOptions options)
-    : state_(state), options_(options), format_(std::move(format)) {
+FileInput::FileInput(CopyFromState state, InputFiles files, CopyFormat format, FileOptions options)
+    : state_(state),
+      options_(options),
+      format_(std::move(format)),
+      files_(std::move(files)),
+      omitted_line_counts_(files_.get_files().size()) {
   // A byte of a multibyte character can look like a backslash or a quote in these encodings.
   if (!format_.is_binary && PG_ENCODING_IS_CLIENT_ONLY(state->file_encoding)) {
     throw Error(
         sqlstate::kFeatureNotSupported,
-        fmt::format("COPY from a glob or a compressed file does not support the encoding {}",
+        fmt::format("COPY from a URL, a glob or a compressed file does not support the encoding {}",
                     pg_encoding_to_char(state->file_encoding)),
         "", "Convert the files to UTF8, or load each one uncompressed.");
-  }
-  for (LocalFile& file : list_input_files(pattern)) {
-    file_byte_count_ += file.status.st_size;
-    files_.push_back({std::move(file)});
   }
   // The consumer removes one mark, which must not be a character of the first value.
   if (format_.has_byte_order_mark) lines_ = kByteOrderMark;
@@ -79,16 +56,16 @@ size_t FileInput::read_bytes(char* buffer, size_t capacity) {
 }
 
 bool FileInput::open_next_file() {
-  if (line_offsets_.size() == files_.size()) return false;
-  const File& file = files_[line_offsets_.size()];
+  if (line_offsets_.size() == files_.get_files().size()) return false;
+  std::unique_ptr<FileReader> file = files_.open_file(line_offsets_.size());
   line_offsets_.push_back(line_count_);
   const size_t max_bytes = get_max_value_bytes(get_memory_limit_bytes());
   if (options_.format == FileFormat::kParquet) {
-    parquet_chunker_.emplace(open_input_file(file), get_path(), format_.target_columns,
+    parquet_chunker_.emplace(std::move(file), get_path(), format_.target_columns,
                              get_session_memory_budget(), max_bytes);
     return true;
   }
-  reader_ = std::make_unique<PlainFileReader>(file);
+  reader_ = std::move(file);
   const Compression compression = options_.get_compression(get_path());
   if (compression != Compression::kNone)
     reader_ = load_arrow_module().decompress_stream(std::move(reader_), compression, get_path());
@@ -159,7 +136,7 @@ void FileInput::append_lines(const CopyChunk& chunk) {
     if (line_count_ == 0)
       line = measure_line(std::string_view(lines_).substr(offset), format_, LineEnd::kUnknown);
     if (std::exchange(is_header, false) && is_repeated_header(lines_)) {
-      files_[line_offsets_.size() - 1].omitted_line_count = line.line_count;
+      omitted_line_counts_[line_offsets_.size() - 1] = line.line_count;
       lines_.clear();
     } else {
       line_count_ += line.line_count;
@@ -168,7 +145,7 @@ void FileInput::append_lines(const CopyChunk& chunk) {
 }
 
 void FileInput::throw_line_error(std::string_view problem) const {
-  const uint64_t omitted_line_count = files_[line_offsets_.size() - 1].omitted_line_count;
+  const uint64_t omitted_line_count = omitted_line_counts_[line_offsets_.size() - 1];
   throw_error(sqlstate::kBadCopyFileFormat, "line {} of file \"{}\" has {}",
               line_count_ - line_offsets_.back() + omitted_line_count + 1, get_path(), problem);
 }
@@ -189,8 +166,8 @@ const char* FileInput::locate_line(uint64_t& line_number) const {
   const auto next_offset = std::ranges::lower_bound(line_offsets_, line_number);
   if (next_offset == line_offsets_.begin()) return nullptr;
   const size_t index = next_offset - line_offsets_.begin() - 1;
-  line_number += files_[index].omitted_line_count - line_offsets_[index];
-  return files_[index].path.c_str();
+  line_number += omitted_line_counts_[index] - line_offsets_[index];
+  return files_.get_files()[index].path.c_str();
 }
 
 }  // namespace mpp

@@ -11,18 +11,17 @@ extern "C" {
 
 namespace mpp {
 
-// Concatenates the files that match a pattern into one input of COPY, without compression or a
+// Concatenates files into one input of COPY, without compression or a
 // binary header. A Parquet file becomes lines of the text format. Methods throw Error or
 // PostgresError.
 class FileInput final : public InputStream {
  public:
-  FileInput(CopyFromState state, const std::string& pattern, CopyFormat format,
-            FileOptions options);
+  FileInput(CopyFromState state, InputFiles files, CopyFormat format, FileOptions options);
 
   size_t read_bytes(char* buffer, size_t capacity) override;
   // For Parquet, an alternative to read_bytes(); see ParquetChunker.
   std::optional<CopyChunk> read_parquet_chunk(bool may_pack);
-  [[nodiscard]] uint64_t get_file_byte_count() const { return file_byte_count_; }
+  [[nodiscard]] uint64_t get_file_byte_count() const { return files_.get_byte_count(); }
   // Returns the file with the input's line `line_number`, and makes that number relative to the
   // file. Returns null before the first line.
   const char* locate_line(uint64_t& line_number) const;
@@ -37,19 +36,15 @@ class FileInput final : public InputStream {
   [[noreturn]] void throw_line_error(std::string_view problem) const;
   bool is_repeated_header(std::string_view line);
   [[nodiscard]] const std::string& get_path() const {
-    return files_[line_offsets_.size() - 1].path;
+    return files_.get_files()[line_offsets_.size() - 1].path;
   }
-
-  struct File : LocalFile {
-    // The lines of its header, if the input omits it.
-    uint64_t omitted_line_count = 0;
-  };
 
   CopyFromState state_;
   const FileOptions options_;
   const CopyFormat format_;
-  std::vector<File> files_;
-  uint64_t file_byte_count_ = 0;
+  InputFiles files_;
+  // For each file, the lines of its header, if the input omits it.
+  std::vector<uint64_t> omitted_line_counts_;
   // For each opened file, the number of lines that precede it in the input.
   std::vector<uint64_t> line_offsets_;
   uint64_t line_count_ = 0;

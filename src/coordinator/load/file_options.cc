@@ -4,7 +4,10 @@
 
 #include <utility>
 
+#include "common/url.h"
 #include "coordinator/load/input_files.h"
+#include "execution/load/store_access.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "commands/defrem.h"
@@ -20,20 +23,25 @@ Compression parse_compression(DefElem* option, bool is_parquet) {
   if (pg_strcasecmp(name, "none") == 0) return Compression::kNone;
   if (pg_strcasecmp(name, "gzip") == 0) return Compression::kGzip;
   if (pg_strcasecmp(name, "zstd") == 0) return Compression::kZstd;
+  if (!is_parquet && pg_strcasecmp(name, "bzip2") == 0) return Compression::kBzip2;
   if (is_parquet && pg_strcasecmp(name, "snappy") == 0) return Compression::kSnappy;
   ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
           errmsg("COMPRESSION must be %sgzip, zstd or none, not \"%s\"",
                  is_parquet ? "snappy, " : "", name));
 }
 
-void refuse_url(const char* name) {
-  const size_t scheme_length =
-      strspn(name, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789");
-  if (scheme_length == 0 || !std::string_view(name + scheme_length).starts_with("://")) return;
-  // The remainder of a URL can contain credentials.
-  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-          errmsg("COPY does not support %.*s:// URLs", static_cast<int>(scheme_length), name),
-          errhint("Mount the object store as a file system, or use its client as a PROGRAM."));
+void check_compression(const CopyStmt& statement, const FileOptions& options, const char* name) {
+  if (!statement.is_from && options.compression == Compression::kBzip2) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("COPY TO cannot write bzip2"),
+            errhint("Use the suffix .gz or .zst, or a PROGRAM."));
+  }
+  if (options.compression) return;
+  for (const char* suffix : {".xz", ".zip", ".lz4", ".snappy", ".7z"}) {
+    if (!absl::EndsWithIgnoreCase(name, suffix)) continue;
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("COPY cannot decompress %s files", suffix),
+            errhint("Decompress the file with a PROGRAM. If it is plain, add COMPRESSION none."));
+  }
 }
 
 FileFormat parse_format(DefElem* option) {
@@ -70,14 +78,22 @@ List* make_line_options(List* options, FileFormat format, bool is_from) {
 
 Compression FileOptions::get_compression(std::string_view path) const {
   if (compression) return *compression;
-  if (absl::EndsWithIgnoreCase(path, ".gz")) return Compression::kGzip;
-  return absl::EndsWithIgnoreCase(path, ".zst") ? Compression::kZstd : Compression::kNone;
+  constexpr std::pair<const char*, Compression> kSuffixes[] = {{".gz", Compression::kGzip},
+                                                               {".gzip", Compression::kGzip},
+                                                               {".zst", Compression::kZstd},
+                                                               {".zstd", Compression::kZstd},
+                                                               {".bz2", Compression::kBzip2}};
+  for (const auto& [suffix, codec] : kSuffixes) {
+    if (absl::EndsWithIgnoreCase(path, suffix)) return codec;
+  }
+  return Compression::kNone;
 }
 
 FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
   FileOptions options;
   List* other_options = NIL;
   DefElem* compression = nullptr;
+  DefElem* missing_columns = nullptr;
   foreach_node(DefElem, option, statement.options) {
     const std::string_view name = option->defname;
     if (name == "format" && parse_format(option) != FileFormat::kPostgres) {
@@ -88,18 +104,36 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
     } else if (name == "reject_table" && statement.is_from) {
       if (options.reject_table != nullptr) errorConflictingDefElem(option, nullptr);
       options.reject_table = defGetString(option);
+    } else if (name == "server") {
+      if (options.server_name != nullptr) errorConflictingDefElem(option, nullptr);
+      options.server_name = defGetString(option);
+    } else if (name == "allow_missing_columns" && statement.is_from) {
+      if (std::exchange(missing_columns, option) != nullptr)
+        errorConflictingDefElem(option, nullptr);
+      options.allows_missing_columns = defGetBoolean(option);
     } else {
       other_options = lappend(other_options, option);
     }
   }
   const bool is_file = statement.filename != nullptr && !statement.is_program;
-  if (is_file) refuse_url(statement.filename);
+  if (is_file) call_cpp([&] { check_url_syntax(statement.filename); });
+  options.is_url = is_file && is_object_url(statement.filename);
+  if (options.server_name != nullptr && !options.is_url)
+    ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
+            errmsg("option \"server\" requires an s3:// URL"));
   const bool is_parquet = options.format == FileFormat::kParquet;
+  if (missing_columns != nullptr && !is_parquet) {
+    ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
+            errmsg("option \"allow_missing_columns\" requires FORMAT parquet"));
+  }
   if (compression != nullptr) options.compression = parse_compression(compression, is_parquet);
-  if (!is_file && (is_parquet ? statement.is_from : compression != nullptr)) {
+  if (!is_file && !is_parquet && compression != nullptr) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("%s requires a file on the server",
-                   is_parquet ? "COPY FROM with FORMAT parquet" : "COMPRESSION"));
+            errmsg("COMPRESSION requires a file on the server"));
+  }
+  if (is_parquet && statement.is_from && statement.is_program && is_on_nodes) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("COPY FROM PROGRAM with FORMAT parquet does not support ON_NODES"));
   }
   if (is_parquet && statement.is_from && compression != nullptr) {
     ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
@@ -110,9 +144,12 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
   } else if (!is_file || !statement.is_from) {
     options.compression = options.get_compression(is_file ? statement.filename : "");
   }
-  options.needs_file_input = is_file && statement.is_from && !is_on_nodes &&
-                             (is_parquet || is_glob(statement.filename) ||
-                              options.get_compression(statement.filename) != Compression::kNone);
+  if (is_file) check_compression(statement, options, statement.filename);
+  options.needs_file_input =
+      statement.is_from && !is_on_nodes &&
+      (is_parquet || options.is_url ||
+       (is_file && (is_glob(statement.filename) ||
+                    options.get_compression(statement.filename) != Compression::kNone)));
   statement.options = options.format == FileFormat::kPostgres
                           ? other_options
                           : make_line_options(other_options, options.format, statement.is_from);

@@ -19,14 +19,17 @@ struct FileOptions {
   // Without it, the suffix of each file decides. COPY TO always has it.
   std::optional<Compression> compression;
   const char* reject_table = nullptr;
-  // Whether the session reads a file that PostgreSQL cannot.
+  const char* server_name = nullptr;
+  bool is_url = false;
+  bool allows_missing_columns = false;
+  // Whether the session reads an input that PostgreSQL cannot.
   bool needs_file_input = false;
 
   // Whether PostgreSQL knows all options.
   [[nodiscard]] bool is_plain() const {
     return format == FileFormat::kPostgres &&
            compression.value_or(Compression::kNone) == Compression::kNone && !needs_file_input &&
-           reject_table == nullptr;
+           reject_table == nullptr && !is_url;
   }
   [[nodiscard]] Compression get_compression(std::string_view path) const;
 };

@@ -1,28 +1,42 @@
 #pragma once
 
-// Fixes the files that a COPY reads on the coordinator. Functions throw Error.
+// Fixes the files that a statement reads. Functions throw Error or PostgresError.
 
-#include <sys/stat.h>
-
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
-namespace mpp {
+#include "coordinator/load/source_nodes.h"
+#include "formats/object_store.h"
 
-struct LocalFile {
-  std::string path;
-  // At the time of the listing.
-  struct stat status;
-};
+namespace mpp {
 
 // Does not throw.
 bool is_glob(const char* name);
 
-// Returns the file named `pattern`, or else the matches of that glob in byte order. Throws if there
-// is no match, if one is not a regular file, or if a directory cannot be searched.
-std::vector<LocalFile> list_input_files(const std::string& pattern);
+class InputFiles {
+ public:
+  // Lists the file or the object named `pattern`, or else the matches of that glob; see
+  // file_glob.h. A URL needs `access`.
+  InputFiles(const std::string& pattern, const std::optional<StoreAccess>& access);
+  // Has one file, which can be opened once.
+  InputFiles(std::string name, std::unique_ptr<FileReader> reader);
 
-// Returns a descriptor. Throws if the file has been replaced or modified since its listing.
-int open_input_file(const LocalFile& file);
+  // In byte order.
+  [[nodiscard]] const std::vector<InputFile>& get_files() const { return files_; }
+  [[nodiscard]] uint64_t get_byte_count() const;
+  // The reader throws if the file has changed since its listing. It must not outlive this object.
+  std::unique_ptr<FileReader> open_file(size_t index);
+
+ private:
+  std::unique_ptr<ObjectStore> store_;
+  std::unique_ptr<FileReader> only_reader_;
+  std::vector<InputFile> files_;
+};
+
+// Returns a part for each of `objects`, or no source if the session should read them. `is_on_nodes`
+// is the statement's choice, if it makes one.
+NodeInputs choose_object_parts(const InputFiles& objects, std::optional<bool> is_on_nodes);
 
 }  // namespace mpp

@@ -235,7 +235,8 @@ bool ParallelCopy::is_repeated_header(const PostgresLines& entry) {
     header_ = header;
     return false;
   }
-  if (state_->opts.header_line == COPY_HEADER_MATCH && header != *header_) {
+  if ((state_->opts.header_line == COPY_HEADER_MATCH || node_inputs_.needs_equal_headers) &&
+      header != *header_) {
     throw_error(sqlstate::kBadCopyFileFormat,
                 "the header line of the {} differs from that of another input",
                 node_inputs_.describe_source(entry.source_index));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution/load/copy_lines.h"
 #include "execution/load/json_lines.h"
 #include "postgres/inheritors.h"
 #include "postgres/postgres_objects.h"
@@ -15,6 +16,14 @@ extern "C" {
 }
 
 namespace mpp {
+namespace {
+
+bool is_blank_json_line(std::string_view line) {
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  return line.find_first_not_of(" \t") == line.npos;
+}
+
+}  // namespace
 namespace {
 
 // C-style code, as is the next function.
@@ -81,7 +90,7 @@ bool RowReader::read_line(ExprContext* context, Datum* values, bool* nulls) {
   do {
     CHECK_FOR_INTERRUPTS();
     if (!NextCopyFromRawFields(state_, &fields, &field_count)) return false;
-  } while (is_json && state_->line_buf.data[strspn(state_->line_buf.data, " \t")] == '\0');
+  } while (is_json && is_blank_json_line(state_->line_buf.data));
   const bool is_valid =
       (is_json ? split_json_fields() : check_field_count(field_count)) &&
       convert_fields(is_json ? json_fields_.data() : fields, context, values, nulls);

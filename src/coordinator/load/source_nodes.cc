@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/cluster_version.h"
+#include "common/url.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/vote_collector.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
@@ -164,7 +165,8 @@ NodeInputs assign_import_sources(std::string_view text, bool is_program,
         fmt::format("INPUT_COUNT is {}, but there are {} data nodes", *input_count, sources.size()),
         "COPY with ON_NODES reads one input for each node.", "Load each input without ON_NODES.");
   }
-  if (input_count || text.find(kNodeCountPlaceholder) != text.npos || !may_cluster_have_shrunk())
+  if (input_count || text.find(kNodeCountPlaceholder) != text.npos ||
+      (!is_program && is_object_url(text)) || !may_cluster_have_shrunk())
     return {std::move(sources)};
   if (is_program) throw make_input_count_error("a program", sources.size());
   for (CopySource& source : sources) source.requires_stamp = true;
@@ -190,6 +192,18 @@ std::vector<CopySource> assign_export_targets(std::string_view text, bool is_pro
       targets[index].output_paths.push_back(replace_node_placeholders(path, index, targets.size()));
   }
   return targets;
+}
+
+void set_store_access(std::span<CopySource> sources, const std::optional<StoreAccess>& access) {
+  if (!access || sources.empty()) return;
+  require_lake_version("a URL with ON_NODES");
+  for (CopySource& source : sources) source.store_access = access;
+}
+
+void require_lake_version(std::string_view feature) {
+  if (get_cluster_version() >= 8) return;
+  throw Error(sqlstate::kFeatureNotSupported, fmt::format("{} needs cluster version 8", feature),
+              "", "Upgrade all servers.");
 }
 
 std::vector<NodeIndex> list_source_nodes(std::span<const CopySource> sources) {

@@ -24,6 +24,8 @@ struct NodeInputs {
   std::vector<CopySource> sources;
   // Any node can open each source. Otherwise they are by node index.
   bool are_parts = false;
+  // As for the files of a glob, also without HEADER MATCH.
+  bool needs_equal_headers = false;
 
   // Returns a phrase for an error message.
   [[nodiscard]] std::string describe_source(uint32_t index) const;
@@ -41,6 +43,11 @@ NodeInputs assign_import_sources(std::string_view text, bool is_program,
 // Also throws if a program could replace the output of another export unnoticed.
 std::vector<CopySource> assign_export_targets(std::string_view text, bool is_program,
                                               std::string_view export_id);
+
+// Lets the nodes open `sources`, if those are URLs. Precondition: `access` is set only then.
+void set_store_access(std::span<CopySource> sources, const std::optional<StoreAccess>& access);
+// Throws unless all nodes know object stores and the other file features of cluster version 8.
+void require_lake_version(std::string_view feature);
 
 // Returns the nodes that open `sources`, in ascending order.
 std::vector<NodeIndex> list_source_nodes(std::span<const CopySource> sources);

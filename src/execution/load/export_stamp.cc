@@ -11,8 +11,6 @@
 namespace mpp {
 namespace {
 
-constexpr char kAttributeName[] = "user.pg_mpp.export";
-
 // The attribute survives when another program overwrites the file.
 std::string encode_attribute(int descriptor, const ExportStamp& stamp) {
   struct stat status{};
@@ -26,12 +24,12 @@ std::string encode_attribute(int descriptor, const ExportStamp& stamp) {
 
 void write_export_stamp(int descriptor, const ExportStamp& stamp) {
   const std::string value = encode_attribute(descriptor, stamp);
-  fsetxattr(descriptor, kAttributeName, value.data(), value.size(), 0);
+  fsetxattr(descriptor, kExportStampName, value.data(), value.size(), 0);
 }
 
 std::optional<ExportStamp> read_export_stamp(int descriptor) {
   std::string value = encode_attribute(descriptor, {});
-  if (fgetxattr(descriptor, kAttributeName, value.data(), value.size()) != std::ssize(value))
+  if (fgetxattr(descriptor, kExportStampName, value.data(), value.size()) != std::ssize(value))
     return std::nullopt;
   const auto stamp = deserialize<ExportStamp>(value.substr(0, serialize(ExportStamp{}).size()));
   return value == encode_attribute(descriptor, stamp) ? std::optional(stamp) : std::nullopt;

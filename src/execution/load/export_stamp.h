@@ -8,6 +8,8 @@
 
 namespace mpp {
 
+inline constexpr char kExportStampName[] = "user.pg_mpp.export";
+
 struct ExportStamp {
   static constexpr size_t kFixedFieldCount = 2;
   uint64_t export_id = 0;

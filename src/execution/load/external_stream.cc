@@ -1,9 +1,11 @@
 #include "execution/load/external_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -16,15 +18,15 @@
 #include "common/error.h"
 #include "common/small_file.h"
 #include "execution/load/export_stamp.h"
+#include "execution/load/file_access.h"
 
 namespace mpp {
 namespace {
 
 constexpr int kStopCheckIntervalMs = 20;
-// As for the files of PostgreSQL's COPY TO.
-constexpr mode_t kNewFileMode = 0644;
 constexpr std::string_view kWithdrawnPrefix = ".pg_mpp_previous.";
 constexpr int kPipeBytes = 1 << 20;
+constexpr size_t kCopyBytes = size_t{64} << 20;
 // The engine may exit without running a destructor, which must not look like the end of the
 // program's input. A watchdog in the program's process group therefore keeps the engine's end of
 // the data pipe open, and kills the group unless it reads a line from the engine. It is not
@@ -78,24 +80,6 @@ std::optional<std::string> find_existing_output(std::span<const std::string> pat
 
 }  // namespace
 
-// The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
-std::string_view get_file_sqlstate(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-      return "58P01";
-    case EACCES:
-    case EPERM:
-      return "42501";
-    case EISDIR:
-    case ENOTDIR:
-      return "42809";
-    case ENOSPC:
-      return sqlstate::kDiskFull;
-    default:
-      return sqlstate::kIoError;
-  }
-}
-
 Error make_input_count_error(std::string_view input_name, uint32_t node_count) {
   return Error(sqlstate::kObjectNotInPrerequisiteState,
                fmt::format("COPY with ON_NODES from {} needs the option INPUT_COUNT", input_name),
@@ -103,6 +87,11 @@ Error make_input_count_error(std::string_view input_name, uint32_t node_count) {
                fmt::format("If there are exactly {0} inputs, add INPUT_COUNT {0}. Otherwise load "
                            "each input without ON_NODES.",
                            node_count));
+}
+
+ExternalStream::ExternalStream(const CopySource& source, const std::atomic<bool>& is_stopped)
+    : source_(source), is_stopped_(is_stopped) {
+  if (source.store_access) object_.emplace(source, [this] { check_is_running(); });
 }
 
 ExternalStream::~ExternalStream() {
@@ -118,6 +107,10 @@ ExternalStream::~ExternalStream() {
 }
 
 uint64_t ExternalStream::open_input() {
+  if (object_) {
+    object_reader_ = object_->open_input();
+    return 0;
+  }
   if (source_.is_program) {
     start_program(STDOUT_FILENO);
     return 0;
@@ -139,7 +132,13 @@ uint64_t ExternalStream::open_input() {
   return stamp.export_id;
 }
 
+std::unique_ptr<FileReader> ExternalStream::release_reader() {
+  if (object_) return std::move(object_reader_);
+  return adopt_local_file(std::exchange(descriptor_, -1), source_.text);
+}
+
 size_t ExternalStream::read_bytes(char* buffer, size_t capacity) {
+  if (object_) return object_reader_->read_bytes(buffer, capacity);
   while (true) {
     wait_for_event(POLLIN);
     const ssize_t byte_count = read(descriptor_, buffer, capacity);
@@ -155,7 +154,8 @@ void ExternalStream::finish_input() {
   wait_for_program(read_bytes(&byte, 1) > 0 ? 128 + SIGPIPE : 0);
 }
 
-void ExternalStream::check_output_names() const {
+void ExternalStream::check_output_names() {
+  if (object_) return object_->check_output_names();
   check_no_surplus_file();
   if (const std::optional<std::string> path = find_existing_output(source_.output_paths)) {
     throw Error(sqlstate::kObjectNotInPrerequisiteState,
@@ -193,9 +193,11 @@ void ExternalStream::open_existing_output() {
 
 void ExternalStream::open_output() {
   if (source_.is_program) return start_program(STDIN_FILENO);
+  if (object_) return object_->open_output();
   open_existing_output();
-  struct stat status{.st_mode = kNewFileMode};
-  if (descriptor_ >= 0) {
+  const bool replaces_file = descriptor_ >= 0;
+  if (replaces_file) {
+    struct stat status;
     if (fstat(descriptor_, &status) != 0) throw_stream_error("open", errno);
     if (!S_ISREG(status.st_mode)) return;
     close(std::exchange(descriptor_, -1));
@@ -208,15 +210,13 @@ void ExternalStream::open_output() {
     path = path.parent_path() / read_symlink(path, error);
     if (error) throw_stream_error("open", error.value());
   }
-  std::string name = path.parent_path() / ".pg_mpp_copy.XXXXXX";
-  descriptor_ = mkostemp(name.data(), O_CLOEXEC);
+  descriptor_ = create_temporary_output(path.parent_path(), replaces_file, temporary_path_);
   if (descriptor_ < 0) throw_stream_error("open", errno);
-  temporary_path_ = std::move(name);
   final_path_ = path;
-  if (fchmod(descriptor_, status.st_mode & ACCESSPERMS) != 0) throw_stream_error("open", errno);
 }
 
 void ExternalStream::write_bytes(std::string_view bytes) {
+  if (object_) return object_->get_writer().write_bytes(bytes);
   while (!bytes.empty()) {
     wait_for_event(POLLOUT);
     const ssize_t byte_count = write(descriptor_, bytes.data(), bytes.size());
@@ -231,6 +231,7 @@ void ExternalStream::write_bytes(std::string_view bytes) {
 }
 
 void ExternalStream::flush_output() {
+  if (object_) return object_->get_writer().flush_parts();
   if (temporary_path_.empty()) return;
   if (fsync(descriptor_) != 0) throw_stream_error("write to", errno);
   // A network file system sets the modification time only when it flushes.
@@ -248,6 +249,12 @@ void ExternalStream::withdraw_previous_file() {
     return;
   }
   if (S_ISDIR(status.st_mode)) throw_stream_error("replace", EISDIR);
+  must_overwrite_ = S_ISREG(status.st_mode) && !try_copy_file_access(final_path_, descriptor_);
+  if (must_overwrite_) {
+    if (access(final_path_.c_str(), W_OK) != 0) throw_stream_error("replace", errno);
+  } else if (fsync(descriptor_) != 0) {
+    throw_stream_error("write to", errno);
+  }
   std::string directory = final_path_.parent_path() / fmt::format("{}XXXXXX", kWithdrawnPrefix);
   if (mkdtemp(directory.data()) == nullptr) throw_stream_error("replace", errno);
   std::filesystem::path path = directory / final_path_.filename();
@@ -261,12 +268,33 @@ void ExternalStream::withdraw_previous_file() {
   flush_parent_directory(final_path_);
 }
 
+// Only the previous inode has the access rights, so it gets the new bytes, as in PostgreSQL. It
+// first leaves its directory, where a partial file would pass for the previous export.
+void ExternalStream::overwrite_previous_file() {
+  const std::string complete_path = std::exchange(temporary_path_, temporary_path_ + ".partial");
+  const int source = descriptor_;
+  const absl::Cleanup close_source = [&] { close(source); };
+  descriptor_ = open(previous_path_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC);
+  if (descriptor_ < 0 || rename(previous_path_.c_str(), temporary_path_.c_str()) != 0)
+    throw_stream_error("replace", errno);
+  rmdir(std::exchange(previous_path_, {}).parent_path().c_str());
+  if (ftruncate(descriptor_, 0) != 0) throw_stream_error("write to", errno);
+  off_t offset = 0;
+  while (const ssize_t byte_count = sendfile(descriptor_, source, &offset, kCopyBytes)) {
+    if (byte_count < 0) throw_stream_error("write to", errno);
+  }
+  flush_output();
+  unlink(complete_path.c_str());
+}
+
 void ExternalStream::publish_output() {
+  if (object_) return object_->get_writer().publish_object();
   if (pid_ != 0) {
     wait_for_program();
     check_program_has_written_output();
   }
   if (temporary_path_.empty()) return;
+  if (must_overwrite_) overwrite_previous_file();
   if (rename(temporary_path_.c_str(), final_path_.c_str()) != 0)
     throw_stream_error("replace", errno);
   temporary_path_.clear();

@@ -9,34 +9,34 @@
 
 #include "common/error.h"
 #include "execution/copy_format.h"
+#include "execution/load/local_file.h"
+#include "execution/load/object_stream.h"
 
 namespace mpp {
-
-std::string_view get_file_sqlstate(int error_number);
 
 // `input_name` describes an input that cannot show how many inputs exist, for example a program.
 Error make_input_count_error(std::string_view input_name, uint32_t node_count);
 
-// A file or a program of COPY with ON_NODES, as either its input or its output. Methods block, and
-// throw Error after a failure or once `is_stopped` is set. The destructor kills the program, and
-// removes an output file that was not published. export_protocol.h has the steps of an output.
+// A file, an object or a program of COPY with ON_NODES, as either its input or its output. Methods
+// block, and throw Error after a failure or once `is_stopped` is set. The destructor kills the
+// program, and removes an output file that was not published. export_protocol.h has the steps of an
+// output.
 class ExternalStream {
  public:
-  ExternalStream(const CopySource& source, const std::atomic<bool>& is_stopped)
-      : source_(source), is_stopped_(is_stopped) {}
+  ExternalStream(const CopySource& source, const std::atomic<bool>& is_stopped);
   ExternalStream(const ExternalStream&) = delete;
   ~ExternalStream();
 
   // Returns the id of the export that wrote the file, or 0 if that is unknown.
   uint64_t open_input();
   size_t read_bytes(char* buffer, size_t capacity);
-  // Gives the open file to the caller.
-  int release_descriptor() { return std::exchange(descriptor_, -1); }
+  // Gives the open file or object to the caller. The result must not outlive this object.
+  std::unique_ptr<FileReader> release_reader();
   // Waits for the program, and throws if it failed.
   void finish_input();
 
   // Throws if the output would exist beside, or a program would replace, a file of another export.
-  void check_output_names() const;
+  void check_output_names();
   // A regular file is written under a temporary name in its directory. Waits for a FIFO's reader.
   void open_output();
   void write_bytes(std::string_view bytes);
@@ -59,6 +59,7 @@ class ExternalStream {
   void check_no_surplus_file() const;
   void check_program_has_written_output() const;
   void open_existing_output();
+  void overwrite_previous_file();
   void check_is_running() const;
   void wait_for_event(short event) const;
   [[noreturn]] void throw_stream_error(std::string_view action, int error_number) const;
@@ -69,6 +70,8 @@ class ExternalStream {
 
   const CopySource& source_;
   const std::atomic<bool>& is_stopped_;
+  std::optional<ObjectStream> object_;
+  std::unique_ptr<FileReader> object_reader_;
   int descriptor_ = -1;
   // The pipe to the program's watchdog; see start_program().
   int watchdog_descriptor_ = -1;
@@ -78,6 +81,8 @@ class ExternalStream {
   std::filesystem::path final_path_;
   // Empty unless the previous file is withdrawn.
   std::filesystem::path previous_path_;
+  // The temporary file could not get the previous file's owner, group or ACL.
+  bool must_overwrite_ = false;
   bool is_committed_ = false;
 };
 

@@ -246,6 +246,8 @@ void append_json_value(std::string_view text, std::string& output) {
 std::optional<std::string> split_json_line(std::string_view line,
                                            std::span<const TargetColumn> columns,
                                            std::string& texts, FieldSpan* fields) {
+  // Each of several concatenated files may begin with one.
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   boost::json::parse_options options;
   options.max_depth = kMaxJsonDepth;
   options.numbers = boost::json::number_precision::none;

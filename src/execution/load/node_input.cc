@@ -59,7 +59,7 @@ void NodeInput::read_input() {
   ExternalStream stream(source_, is_stopped_);
   const uint64_t export_id = stream.open_input();
   if (scan_.format.file_format == FileFormat::kParquet) {
-    ParquetChunker chunker(stream.release_descriptor(), source_.text, scan_.format.target_columns,
+    ParquetChunker chunker(stream.release_reader(), source_.text, scan_.format.target_columns,
                            budget_, max_field_bytes_);
     return queue_chunks(export_id, [&] {
       return chunker.read_chunk(accepts_row_groups(scan_), scan_.chunk_bytes);

@@ -2,11 +2,11 @@
 
 namespace mpp {
 
-ParquetChunker::ParquetChunker(int descriptor, const std::string& path,
+ParquetChunker::ParquetChunker(std::unique_ptr<FileReader> reader, const std::string& path,
                                const std::vector<TargetColumn>& columns, MemoryBudget& budget,
                                size_t max_bytes)
     : max_bytes_(max_bytes),
-      file_(load_arrow_module().open_parquet_file(descriptor, path, columns,
+      file_(load_arrow_module().open_parquet_file(std::move(reader), path, columns,
                                                   make_memory_limit(budget, max_bytes))) {}
 
 std::optional<CopyChunk> ParquetChunker::read_chunk(bool may_pack, size_t text_bytes) {

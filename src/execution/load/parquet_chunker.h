@@ -8,9 +8,9 @@ namespace mpp {
 // Cuts one Parquet file into chunks, whose sequence it leaves unset. Methods throw Error.
 class ParquetChunker {
  public:
-  // Takes ownership of `descriptor`. `max_bytes` bounds the decoder, and also a packed row group.
-  ParquetChunker(int descriptor, const std::string& path, const std::vector<TargetColumn>& columns,
-                 MemoryBudget& budget, size_t max_bytes);
+  // `max_bytes` bounds the decoder, and also a packed row group.
+  ParquetChunker(std::unique_ptr<FileReader> reader, const std::string& path,
+                 const std::vector<TargetColumn>& columns, MemoryBudget& budget, size_t max_bytes);
 
   // Returns a packed row group if `may_pack` and if it is small enough, else about `text_bytes` of
   // lines in the text format. Returns nullopt at the end.
