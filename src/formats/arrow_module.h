@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/hive_partitions.h"
 #include "formats/object_store.h"
 
 namespace mpp {
@@ -66,11 +67,32 @@ class RowGroupReader {
   virtual void append_line(uint32_t row_index, std::string& output) const = 0;
 };
 
+struct InferredColumn {
+  std::string name;
+  // In SQL.
+  std::string type_name;
+};
+
+// Bounds of a column's values in a row group, as texts for the target's input function.
+struct ValueRange {
+  std::string min;
+  std::string max;
+};
+
 class ParquetFile {
  public:
   virtual ~ParquetFile() = default;
+  // False if all target columns are optional and missing.
+  [[nodiscard]] virtual bool has_target_column() const = 0;
   [[nodiscard]] virtual int get_row_group_count() const = 0;
   [[nodiscard]] virtual uint64_t get_row_count(int row_group_index) const = 0;
+  // All columns of the file, with the types that store their values unchanged.
+  [[nodiscard]] virtual std::vector<InferredColumn> list_stored_columns() const = 0;
+  // That type for a target column. It is empty if the file lacks the column.
+  [[nodiscard]] virtual std::string get_type_name(size_t column_index) const = 0;
+  // Returns nullopt unless the statistics are known to bound all values.
+  [[nodiscard]] virtual std::optional<ValueRange> find_value_range(int row_group_index,
+                                                                   size_t column_index) const = 0;
   // Returns the argument for open_packed_row_group(): the row group's metadata and the target
   // columns' compressed pages. Returns nullopt if those exceed `max_bytes`.
   virtual std::optional<std::string> pack_row_group(int row_group_index, size_t max_bytes) = 0;
@@ -82,8 +104,9 @@ class ParquetFile {
 // integer, a date, a time or a decimal of up to 18 digits, in Parquet's units; a double for a
 // float; 16 bytes in big-endian order for a UUID or a larger decimal; and bytes for a string.
 struct ColumnValues {
-  // 1 for a value and 0 for NULL.
+  // 1 for a value and 0 for NULL. A list has Parquet's levels of both kinds.
   std::vector<int16_t> definition_levels;
+  std::vector<int16_t> repetition_levels;
   std::string values;
   // Of the strings.
   std::vector<uint32_t> lengths;
@@ -120,6 +143,7 @@ struct ArrowModule {
   std::unique_ptr<ParquetAssembler> (*make_parquet_assembler)(const FileEncoding& encoding);
   std::unique_ptr<ObjectStore> (*open_object_store)(const StoreAccess& access,
                                                     CancelCheck check_cancel);
+  std::vector<PartitionValue> (*list_partition_values)(std::string_view path);
 };
 
 }  // namespace mpp

@@ -6,6 +6,7 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/file_reader.h>
+#include <parquet/statistics.h>
 
 #include <algorithm>
 #include <ranges>
@@ -15,6 +16,7 @@
 #include "formats/column_names.h"
 #include "formats/footer_limits.h"
 #include "formats/hive_partitions.h"
+#include "formats/inferred_types.h"
 #include "formats/int96_rounding.h"
 #include "formats/limited_memory_pool.h"
 #include "formats/packed_row_group.h"
@@ -53,6 +55,8 @@ struct Column {
   std::string field_name;
   SourceType source;
   bool has_int96 = false;
+  // Null if the file lacks the column.
+  const parquet::arrow::SchemaField* field = nullptr;
   // The value in all rows, if the file lacks the column.
   std::shared_ptr<arrow::Scalar> constant;
 };
@@ -208,9 +212,64 @@ class ArrowParquetFile final : public ParquetFile {
     open_file(parquet::ReaderProperties(&pool_), row_group.metadata, columns, row_group.row_offset);
   }
 
+  [[nodiscard]] bool has_target_column() const override { return has_target_column_; }
   [[nodiscard]] int get_row_group_count() const override { return metadata_->num_row_groups(); }
   [[nodiscard]] uint64_t get_row_count(int index) const override {
     return row_offsets_[index + 1] - row_offsets_[index];
+  }
+
+  [[nodiscard]] std::vector<InferredColumn> list_stored_columns() const override {
+    std::vector<InferredColumn> columns;
+    for (const parquet::arrow::SchemaField& field : file_->manifest().schema_fields) {
+      const SourceType source = describe_source_type(field, *file_->manifest().descr);
+      columns.push_back({field.field->name(), infer_type_name(*field.field->type(), source)});
+    }
+    return columns;
+  }
+
+  [[nodiscard]] std::string get_type_name(size_t column_index) const override {
+    const Column& column = columns_[column_index];
+    return column.field != nullptr ? infer_type_name(*column.field->field->type(), column.source)
+                                   : "";
+  }
+
+  [[nodiscard]] std::optional<ValueRange> find_value_range(int row_group_index,
+                                                           size_t column_index) const override {
+    const Column& column = columns_[column_index];
+    if (column.field == nullptr) {
+      if (!column.constant->is_valid) return std::nullopt;
+      return ValueRange{column.constant->ToString(), column.constant->ToString()};
+    }
+    // The statistics of a float omit NaN, and INT96 has no order.
+    using Kind = ColumnView::Kind;
+    const std::shared_ptr<arrow::DataType>& type = column.field->field->type();
+    const Kind kind = describe_type(*type, column).kind;
+    if (kind == Kind::kOther || kind == Kind::kFloat || column.has_int96 ||
+        column.source.meaning == SourceType::Meaning::kJson)
+      return std::nullopt;
+    const auto statistics = call_parquet(path_, [&] {
+      return metadata_->RowGroup(row_group_index)
+          ->ColumnChunk(column.field->column_index)
+          ->statistics();
+    });
+    std::shared_ptr<arrow::Scalar> min;
+    std::shared_ptr<arrow::Scalar> max;
+    if (!statistics || !statistics->HasMinMax() ||
+        !parquet::arrow::StatisticsAsScalars(*statistics, &min, &max).ok())
+      return std::nullopt;
+    ValueRange range;
+    for (const auto& [scalar, text] : {std::pair(min, &range.min), std::pair(max, &range.max)}) {
+      const auto values = arrow::MakeArrayFromScalar(*scalar, 1);
+      try {
+        if (!values.ok() || !append_value_text(**values, 0, column.source, column.target,
+                                               pool_.get_max_bytes(), *text))
+          return std::nullopt;
+      } catch (const Error&) {
+        // The row with that value raises the error, with its position.
+        return std::nullopt;
+      }
+    }
+    return range;
   }
 
   std::optional<std::string> pack_row_group(int index, size_t max_bytes) override {
@@ -259,10 +318,7 @@ class ArrowParquetFile final : public ParquetFile {
     // Arrow crashes when it serializes such a footer without a key.
     if (metadata_->is_encryption_algorithm_set())
       check_status(arrow::Status::Invalid("encrypted files are not supported"), path_);
-    size_t match_count = 0;
-    for (const TargetColumn& target : columns) match_count += try_add_column(target) ? 1 : 0;
-    if (match_count == 0 && !columns.empty())
-      throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has none of the columns", path_);
+    for (const TargetColumn& target : columns) has_target_column_ |= try_add_column(target);
     // Two target columns whose names differ in case can match one field.
     for (std::vector<int>* indexes : {&leaf_indexes_, &int96_leaf_indexes_}) {
       std::ranges::sort(*indexes);
@@ -325,7 +381,7 @@ class ArrowParquetFile final : public ParquetFile {
       return schema.Column(index)->physical_type() == parquet::Type::INT96;
     });
     columns_.push_back(
-        {target, field.field->name(), describe_source_type(field, schema), has_int96});
+        {target, field.field->name(), describe_source_type(field, schema), has_int96, &field});
     std::ranges::copy(leaves, std::back_inserter(leaf_indexes_));
     if (has_int96) std::ranges::copy(leaves, std::back_inserter(int96_leaf_indexes_));
   }
@@ -342,6 +398,7 @@ class ArrowParquetFile final : public ParquetFile {
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
   std::vector<Column> columns_;
+  bool has_target_column_ = false;
   std::vector<int> leaf_indexes_;
   // For BatchReaders::int96_columns.
   std::unique_ptr<parquet::arrow::FileReader> int96_file_;

@@ -23,11 +23,11 @@ constexpr int kMaxInt64Precision = 18;
 // A column with more distinct bytes stops using its dictionary.
 constexpr int64_t kMaxDictionaryBytes = 128 << 10;
 
-parquet::schema::NodePtr make_column_node(const OutputColumn& column) {
+parquet::schema::NodePtr make_value_node(const OutputColumn& column) {
   const auto make_node = [&](std::shared_ptr<const LogicalType> type, PhysicalType::type physical) {
     return parquet::schema::PrimitiveNode::Make(
-        column.name, parquet::Repetition::OPTIONAL, std::move(type), physical,
-        physical == PhysicalType::FIXED_LEN_BYTE_ARRAY ? kFixedByteCount : -1);
+        column.is_list ? "element" : column.name, parquet::Repetition::OPTIONAL, std::move(type),
+        physical, physical == PhysicalType::FIXED_LEN_BYTE_ARRAY ? kFixedByteCount : -1);
   };
   switch (column.type_id) {
     case TypeId::kBool:
@@ -66,6 +66,15 @@ parquet::schema::NodePtr make_column_node(const OutputColumn& column) {
   }
 }
 
+parquet::schema::NodePtr make_column_node(const OutputColumn& column) {
+  using parquet::schema::GroupNode;
+  if (!column.is_list) return make_value_node(column);
+  return GroupNode::Make(
+      column.name, parquet::Repetition::OPTIONAL,
+      {GroupNode::Make("list", parquet::Repetition::REPEATED, {make_value_node(column)})},
+      LogicalType::List());
+}
+
 std::shared_ptr<parquet::schema::GroupNode> make_schema(const FileEncoding& encoding) {
   parquet::schema::NodeVector fields;
   for (const OutputColumn& column : encoding.columns) fields.push_back(make_column_node(column));
@@ -92,7 +101,8 @@ void write_values(parquet::ColumnWriter& writer, const ColumnValues& column, siz
   const auto values = std::make_unique_for_overwrite<typename Writer::T[]>(value_count + 1);
   for (size_t index = 0; index < value_count; ++index) values[index] = get_value(index);
   static_cast<Writer&>(writer).WriteBatch(std::ssize(column.definition_levels),
-                                          column.definition_levels.data(), nullptr, values.get());
+                                          column.definition_levels.data(),
+                                          column.repetition_levels.data(), values.get());
 }
 
 template <typename Writer, typename Stored>

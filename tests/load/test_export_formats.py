@@ -136,9 +136,8 @@ def test_arrays_load_back_unchanged(connection, directory, format_name, method):
         '{{1},{2}}'::int[] g, '{}'::json[] h, '{"{1,2}","{3}"}'::numbers[] j"""
     connection.execute("CREATE DOMAIN numbers AS int[]")
     create_table(connection, values, 3, method)
-    connection.execute(
-        f"CREATE TABLE loaded (LIKE t); COPY t TO '{directory}/f' (FORMAT {format_name})"
-    )
+    options = "FORMAT parquet, ARRAYS text" if format_name == "parquet" else "FORMAT jsonl"
+    connection.execute(f"CREATE TABLE loaded (LIKE t); COPY t TO '{directory}/f' ({options})")
     connection.execute(f"COPY loaded FROM '{directory}/f' (FORMAT {format_name})")
     rows = connection.execute("SELECT loaded::text FROM loaded ORDER BY id").fetchall()
     assert rows == connection.execute("SELECT t::text FROM t ORDER BY id").fetchall()

@@ -98,7 +98,8 @@ def find_difference(connection, path, format_name, method, type_name):
             {"text": text},
         )
     expected_rows = sorted(connection.execute("SELECT t::text FROM t"))
-    connection.execute(f"COPY t TO '{path}' (FORMAT {format_name})")
+    array_option = ", ARRAYS text" if format_name == "parquet" else ""
+    connection.execute(f"COPY t TO '{path}' (FORMAT {format_name}{array_option})")
     for chunk_size in ("16B", "256kB"):
         connection.execute(f"SET mpp.copy_chunk_size = '{chunk_size}'; TRUNCATE t")
         connection.execute(f"COPY t FROM '{path}' (FORMAT {format_name}, ON_ERROR ignore)")

@@ -10,6 +10,7 @@
 #include "coordinator/failover/replay_wait.h"
 #include "coordinator/hooks/hooks.h"
 #include "coordinator/load/insert_select.h"
+#include "coordinator/load/parquet_inference.h"
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/query/binder/member_lists.h"
 #include "coordinator/query/binder/partition_pruning.h"
@@ -45,6 +46,7 @@ struct {
 } previous_hooks;
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
+  expand_parquet_calls(state, query);
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
   redirect_utility_size_functions(query->utilityStmt);
   track_row_types(query);

@@ -168,13 +168,14 @@ EngineScan* find_whole_query_scan(const QueryDesc& query) {
                                                        : nullptr;
 }
 
-CopyToState begin_query_copy(ParseState* parse_state, const CopyStmt& statement,
-                             copy_data_dest_cb callback) {
+CopyToState begin_query_copy(const ExportRequest& request, copy_data_dest_cb callback) {
+  const CopyStmt& statement = request.statement;
   const Oid table_oid = copied_table_oid;
   CopyToState state = call_postgres([&] {
     RawStmt* query = makeNode(RawStmt);
     query->stmt = statement.query;
-    return BeginCopyTo(parse_state, nullptr, query, InvalidOid,
+    query->stmt_location = request.statement_location;
+    return BeginCopyTo(request.parse_state, nullptr, query, InvalidOid,
                        callback != nullptr ? nullptr : statement.filename,
                        callback == nullptr && statement.is_program, callback, statement.attlist,
                        statement.options);
@@ -193,8 +194,9 @@ void redirect_copied_rows(QueryDesc* query) {
 
 void set_copied_table(Oid table_oid) { copied_table_oid = table_oid; }
 
-uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement, FileEncoding encoding,
-                         const std::optional<StoreAccess>& access) {
+uint64_t export_on_nodes(const ExportRequest& request, FileEncoding encoding) {
+  const CopyStmt& statement = request.statement;
+  const std::optional<StoreAccess>& access = request.store_access;
   std::string export_id = generate_export_id();
   std::vector<CopySource> targets =
       assign_export_targets(statement.filename, statement.is_program, export_id);
@@ -202,8 +204,8 @@ uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement, Fil
   // Two exports must not both find that their outputs do not exist yet.
   const bool needs_new_names = statement.is_program || access;
   if (needs_new_names) lock_source_files(targets, ExclusiveLock);
-  CopyToState state = begin_query_copy(parse_state, statement, receive_postgres_line);
-  const std::optional<OutputColumns> columns = describe_output_columns(*state, encoding);
+  CopyToState state = begin_query_copy(request, receive_postgres_line);
+  const std::optional<OutputColumns> columns = describe_output_columns(*state, request, encoding);
   for (CopySource& target : targets) target.encoding = encoding;
   if (const char* property = find_unsupported_output_property(*state))
     throw_error(sqlstate::kFeatureNotSupported, "COPY TO with ON_NODES does not support {}",

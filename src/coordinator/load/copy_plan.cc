@@ -189,6 +189,19 @@ bool restrict_to_version_6(std::vector<TargetColumn>& columns) {
   return true;
 }
 
+std::vector<TargetColumn> describe_targets(CopyFromState state, FileFormat file_format) {
+  std::vector<TargetColumn> columns;
+  if (file_format == FileFormat::kPostgres) return columns;
+  foreach_int(number, state->attnumlist) {
+    columns.push_back(describe_target(TupleDescAttr(RelationGetDescr(state->rel), number - 1)));
+  }
+  if (columns.empty())
+    throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires at least one column");
+  return columns;
+}
+
+}  // namespace
+
 TargetColumn describe_target(Form_pg_attribute attribute) {
   TargetColumn column{NameStr(attribute->attname)};
   int32 modifier = attribute->atttypmod;
@@ -216,19 +229,6 @@ TargetColumn describe_target(Form_pg_attribute attribute) {
     column.scale = (((modifier - VARHDRSZ) & 0x7FF) ^ 0x400) - 0x400;
   return column;
 }
-
-std::vector<TargetColumn> describe_targets(CopyFromState state, FileFormat file_format) {
-  std::vector<TargetColumn> columns;
-  if (file_format == FileFormat::kPostgres) return columns;
-  foreach_int(number, state->attnumlist) {
-    columns.push_back(describe_target(TupleDescAttr(RelationGetDescr(state->rel), number - 1)));
-  }
-  if (columns.empty())
-    throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires at least one column");
-  return columns;
-}
-
-}  // namespace
 
 CopyFormat describe_copy_format(CopyFromState state, FileFormat file_format) {
   const CopyFormatOptions& options = state->opts;

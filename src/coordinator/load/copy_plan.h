@@ -13,6 +13,7 @@ namespace mpp {
 // Returns whether the input is UTF-8 text, which may start with a byte order mark.
 bool may_have_byte_order_mark(CopyFromState state);
 
+TargetColumn describe_target(Form_pg_attribute attribute);
 CopyFormat describe_copy_format(CopyFromState state, FileFormat file_format);
 
 // Returns a plan whose leaf is a CopyScanOperator, or nullopt if PostgreSQL must parse every line.

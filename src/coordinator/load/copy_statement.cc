@@ -14,6 +14,7 @@
 #include "coordinator/load/file_input.h"
 #include "coordinator/load/parallel_copy.h"
 #include "coordinator/load/program_outputs.h"
+#include "coordinator/load/parquet_pushdown.h"
 #include "coordinator/load/row_reader.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/load/spooled_input.h"
@@ -430,8 +431,9 @@ Node* make_table_query(ParseState* parse_state, const CopyStmt& statement, Relat
 }
 
 // As try_copy_from(). Replaces a distributed table in `statement` with a query.
-std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
-                                    const FileOptions& file_options, ParseState* parse_state) {
+std::optional<uint64_t> try_copy_to(CopyStmt& statement, int statement_location,
+                                    bool writes_on_nodes, const FileOptions& file_options,
+                                    ParseState* parse_state) {
   if (!has_source_privilege(statement)) return std::nullopt;
   const bool is_encoded = !file_options.is_plain();
   Oid table_oid = InvalidOid;
@@ -451,9 +453,11 @@ std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
   if (writes_on_nodes) require_file_or_program(statement);
   return call_cpp([&] {
     const FileEncoding encoding{file_options.format, *file_options.compression};
-    const std::optional<StoreAccess> access = resolve_access(file_options, StoreUse::kWrite);
-    return writes_on_nodes ? export_on_nodes(parse_state, statement, encoding, access)
-                           : export_encoded_rows(parse_state, statement, encoding, access);
+    const ExportRequest request{parse_state, statement, statement_location,
+                                resolve_access(file_options, StoreUse::kWrite),
+                                file_options.has_text_arrays};
+    return writes_on_nodes ? export_on_nodes(request, encoding)
+                           : export_encoded_rows(request, encoding);
   });
 }
 
@@ -470,9 +474,9 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
     ParseState* parse_state = make_parsestate(nullptr);
     parse_state->p_sourcetext = call.query_text;
     if (const auto row_count =
-            statement.is_from
-                ? try_copy_from(statement, node_options, file_options, parse_state)
-                : try_copy_to(statement, node_options.is_on_nodes, file_options, parse_state)) {
+            statement.is_from ? try_copy_from(statement, node_options, file_options, parse_state)
+                              : try_copy_to(statement, call.plan->stmt_location,
+                                            node_options.is_on_nodes, file_options, parse_state)) {
       if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, *row_count);
       CommandCounterIncrement();
       return;
@@ -486,6 +490,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
 
 void define_copy_settings() {
   initialize_store_servers();
+  install_parquet_pushdown();
   DefineCustomIntVariable("mpp.copy_chunk_size",
                           "Size of the parts of a COPY input that the data nodes parse.",
                           "The coordinator itself parses a shorter input.", &chunk_bytes, 256 << 10,

@@ -32,16 +32,18 @@ EncodedOutput* current_output;
 class EncodedOutput {
  public:
   // `object` may be null.
-  EncodedOutput(CopyToStateData& state, FileEncoding encoding, ObjectWriter* object)
+  EncodedOutput(CopyToStateData& state, const ExportRequest& request, FileEncoding encoding,
+                ObjectWriter* object)
       : state_(state),
         object_(object),
         encoding_(std::move(encoding)),
-        columns_(describe_output_columns(state, encoding_)),
+        columns_(describe_output_columns(state, request, encoding_)),
         encoder_(encoding_, get_session_memory_budget()),
         assembler_(encoding_),
         routine_(*static_cast<const CopyToRoutine*>(state.routine)) {
     std::vector<TypeId> type_ids;
-    for (const OutputColumn& column : encoding_.columns) type_ids.push_back(column.type_id);
+    for (const OutputColumn& column : encoding_.columns)
+      type_ids.push_back(column.is_list ? TypeId::kOpaque : column.type_id);
     rows_.emplace(type_ids);
   }
 
@@ -155,8 +157,9 @@ class EncodedOutput {
 
 }  // namespace
 
-uint64_t export_encoded_rows(ParseState* parse_state, const CopyStmt& statement,
-                             FileEncoding encoding, const std::optional<StoreAccess>& access) {
+uint64_t export_encoded_rows(const ExportRequest& request, FileEncoding encoding) {
+  const CopyStmt& statement = request.statement;
+  const std::optional<StoreAccess>& access = request.store_access;
   std::unique_ptr<ObjectStore> store;
   std::unique_ptr<ObjectWriter> object;
   copy_data_dest_cb discard_bytes = nullptr;
@@ -166,8 +169,8 @@ uint64_t export_encoded_rows(ParseState* parse_state, const CopyStmt& statement,
     // It only keeps PostgreSQL from opening a file; EncodedOutput takes all output.
     discard_bytes = [](void* /*bytes*/, int /*byte_count*/) {};
   }
-  CopyToState state = begin_query_copy(parse_state, statement, discard_bytes);
-  EncodedOutput output(*state, std::move(encoding), object.get());
+  CopyToState state = begin_query_copy(request, discard_bytes);
+  EncodedOutput output(*state, request, std::move(encoding), object.get());
   const uint64_t row_count = output.run_copy();
   call_postgres([&] { EndCopyTo(state); });
   if (object) object->publish_object();

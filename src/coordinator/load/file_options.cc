@@ -44,6 +44,15 @@ void check_compression(const CopyStmt& statement, const FileOptions& options, co
   }
 }
 
+// Returns whether it is text.
+bool parse_array_form(DefElem* option) {
+  const char* name = defGetString(option);
+  if (pg_strcasecmp(name, "text") == 0) return true;
+  if (pg_strcasecmp(name, "list") == 0) return false;
+  ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+          errmsg("ARRAYS must be list or text, not \"%s\"", name));
+}
+
 FileFormat parse_format(DefElem* option) {
   const char* name = defGetString(option);
   if (pg_strcasecmp(name, "parquet") == 0) return FileFormat::kParquet;
@@ -94,6 +103,7 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
   List* other_options = NIL;
   DefElem* compression = nullptr;
   DefElem* missing_columns = nullptr;
+  DefElem* arrays = nullptr;
   foreach_node(DefElem, option, statement.options) {
     const std::string_view name = option->defname;
     if (name == "format" && parse_format(option) != FileFormat::kPostgres) {
@@ -104,6 +114,9 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
     } else if (name == "reject_table" && statement.is_from) {
       if (options.reject_table != nullptr) errorConflictingDefElem(option, nullptr);
       options.reject_table = defGetString(option);
+    } else if (name == "arrays" && !statement.is_from) {
+      if (std::exchange(arrays, option) != nullptr) errorConflictingDefElem(option, nullptr);
+      options.has_text_arrays = parse_array_form(option);
     } else if (name == "server") {
       if (options.server_name != nullptr) errorConflictingDefElem(option, nullptr);
       options.server_name = defGetString(option);
@@ -122,9 +135,10 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
     ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
             errmsg("option \"server\" requires an s3:// URL"));
   const bool is_parquet = options.format == FileFormat::kParquet;
-  if (missing_columns != nullptr && !is_parquet) {
+  for (const DefElem* option : {missing_columns, arrays}) {
+    if (option == nullptr || is_parquet) continue;
     ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
-            errmsg("option \"allow_missing_columns\" requires FORMAT parquet"));
+            errmsg("option \"%s\" requires FORMAT parquet", option->defname));
   }
   if (compression != nullptr) options.compression = parse_compression(compression, is_parquet);
   if (!is_file && !is_parquet && compression != nullptr) {

@@ -22,6 +22,8 @@ struct FileOptions {
   const char* server_name = nullptr;
   bool is_url = false;
   bool allows_missing_columns = false;
+  // The option ARRAYS text.
+  bool has_text_arrays = false;
   // Whether the session reads an input that PostgreSQL cannot.
   bool needs_file_input = false;
 

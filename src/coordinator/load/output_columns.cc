@@ -3,6 +3,8 @@
 #include <set>
 
 #include "common/decimal.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/load/numeric_scale.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/text_output.h"
 #include "coordinator/query/query_settings.h"
@@ -15,6 +17,7 @@ extern "C" {
 #include "executor/executor.h"
 #include "mb/pg_wchar.h"
 #include "nodes/makefuncs.h"
+#include "tcop/tcopprot.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/jsonfuncs.h"
@@ -36,6 +39,59 @@ void choose_parquet_type(Type type, OutputColumn& column) {
   }
   if (type.id == TypeId::kInterval || type.id == TypeId::kBpchar) return;
   if (type.id != TypeId::kOpaque || type.postgres_oid == BYTEAOID) column.type_id = type.id;
+}
+
+constexpr Oid kListElementTypes[] = {BOOLOID,        INT2OID,    INT4OID, INT8OID,    FLOAT4OID,
+                                     FLOAT8OID,      NUMERICOID, DATEOID, TIMEOID,    TIMESTAMPOID,
+                                     TIMESTAMPTZOID, UUIDOID,    TEXTOID, VARCHAROID, BYTEAOID};
+// Leaves 20 digits before the point.
+constexpr int kMaxInferredScale = 18;
+
+// Returns the type of the elements, if an array of `type` can be a Parquet list.
+std::optional<Type> find_list_element(Type type) {
+  const Oid element_oid = call_postgres([&] {
+    const Oid oid = get_element_type(type.postgres_oid);
+    // int2vector has an element type too.
+    return oid != InvalidOid && get_array_type(oid) == type.postgres_oid ? oid : InvalidOid;
+  });
+  if (element_oid == InvalidOid) return std::nullopt;
+  const Type element = get_engine_type(element_oid, type.modifier);
+  return contains(kListElementTypes, element.postgres_oid) ? std::optional(element) : std::nullopt;
+}
+
+// Returns nothing unless a column needs it. The executor has only the plan, so this analyzes the
+// query again.
+std::vector<std::optional<int>> infer_missing_scales(TupleDesc descriptor,
+                                                     const ExportRequest& request) {
+  bool has_plain_numeric = false;
+  for (int index = 0; index < descriptor->natts; ++index) {
+    Form_pg_attribute attribute = TupleDescAttr(descriptor, index);
+    has_plain_numeric |=
+        (attribute->atttypid == NUMERICOID || attribute->atttypid == NUMERICARRAYOID) &&
+        attribute->atttypmod < 0;
+  }
+  if (!has_plain_numeric || !IsA(request.statement.query, SelectStmt)) return {};
+  return infer_numeric_scales(call_postgres([&] {
+    RawStmt* query = makeNode(RawStmt);
+    query->stmt = request.statement.query;
+    query->stmt_location = request.statement_location;
+    return linitial_node(Query, pg_analyze_and_rewrite_fixedparams(
+                                    query, request.parse_state->p_sourcetext, nullptr, 0, nullptr));
+  }));
+}
+
+// Returns whether Parquet stores the values of `type` without a conversion to text.
+bool choose_parquet_column(Type type, std::optional<int> scale, bool allows_list,
+                           OutputColumn& column) {
+  const std::optional<Type> element = allows_list ? find_list_element(type) : std::nullopt;
+  Type value_type = element.value_or(type);
+  if (value_type.id == TypeId::kNumeric && value_type.modifier < 0 && scale &&
+      *scale <= kMaxInferredScale)
+    value_type.modifier = (kMaxDecimalDigits << 16 | *scale) + VARHDRSZ;
+  choose_parquet_type(value_type, column);
+  const bool is_native = column.type_id == value_type.id;
+  column.is_list = is_native && element;
+  return is_native;
 }
 
 bool needs_to_json(Type type) {
@@ -112,7 +168,8 @@ Expression make_output_call(Expression value, const CallBuilder& calls) {
                             {std::move(value)});
 }
 
-OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encoding)
+OutputColumns::OutputColumns(const CopyToStateData& state, const ExportRequest& request,
+                             FileEncoding& encoding)
     : context_(call_postgres([] {
         ExprContext* context = CreateStandaloneExprContext();
         context->ecxt_param_list_info = makeParamList(1);
@@ -123,6 +180,10 @@ OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encodin
   TupleDesc descriptor = state.query->tupDesc;
   if (descriptor->natts == 0)
     throw Error(sqlstate::kFeatureNotSupported, "this FORMAT requires at least one column");
+  const bool has_rich_types = encoding.format == FileFormat::kParquet && get_cluster_version() >= 8;
+  std::vector<std::optional<int>> scales;
+  if (has_rich_types) scales = infer_missing_scales(descriptor, request);
+  scales.resize(descriptor->natts);
   std::set<std::string> names;
   for (int index = 0; index < descriptor->natts; ++index) {
     Form_pg_attribute attribute = TupleDescAttr(descriptor, index);
@@ -136,8 +197,9 @@ OutputColumns::OutputColumns(const CopyToStateData& state, FileEncoding& encodin
     output.is_json = type.postgres_oid == JSONOID || type.postgres_oid == JSONBOID;
     Conversion conversion = Conversion::kOutputFunction;
     if (encoding.format == FileFormat::kParquet) {
-      choose_parquet_type(type, output);
-      if (output.type_id == type.id) conversion = Conversion::kNone;
+      if (choose_parquet_column(type, scales[index], has_rich_types && !request.has_text_arrays,
+                                output))
+        conversion = Conversion::kNone;
     } else {
       if (needs_to_json(type)) conversion = Conversion::kToJson;
       output.is_json |= conversion == Conversion::kToJson || is_integer(type.id) ||

@@ -16,10 +16,21 @@ namespace mpp {
 // Returns the result of the output function of the value's type.
 Expression make_output_call(Expression value, const CallBuilder& calls);
 
+// What the statement says about its output, apart from the encoding.
+struct ExportRequest {
+  ParseState* parse_state;
+  const CopyStmt& statement;
+  // Its offset in the query string.
+  int statement_location = 0;
+  // Set for a URL.
+  std::optional<StoreAccess> store_access;
+  bool has_text_arrays = false;
+};
+
 class OutputColumns {
  public:
   // Sets encoding.columns to those of state.query.
-  OutputColumns(const CopyToStateData& state, FileEncoding& encoding);
+  OutputColumns(const CopyToStateData& state, const ExportRequest& request, FileEncoding& encoding);
 
   // Returns the values in terms of the output columns of the query's plan.
   [[nodiscard]] std::vector<Expression> make_expressions(const QueryPlan& plan) const;
@@ -47,9 +58,10 @@ class OutputColumns {
 
 // Returns nullopt for the formats of PostgreSQL.
 inline std::optional<OutputColumns> describe_output_columns(const CopyToStateData& state,
+                                                            const ExportRequest& request,
                                                             FileEncoding& encoding) {
   if (encoding.format == FileFormat::kPostgres) return std::nullopt;
-  return OutputColumns(state, encoding);
+  return OutputColumns(state, request, encoding);
 }
 
 }  // namespace mpp

@@ -7,6 +7,7 @@
 #include "common/decimal.h"
 #include "common/error.h"
 #include "execution/expression/calendar.h"
+#include "execution/load/array_elements.h"
 #include "execution/load/arrow_loader.h"
 #include "execution/load/json_lines.h"
 #include "execution/long_computation.h"
@@ -14,7 +15,7 @@
 namespace mpp {
 namespace {
 
-constexpr size_t kMaxRowGroupRowCount = 120 << 10;
+constexpr int64_t kMaxRowGroupRowCount = 120 << 10;
 constexpr size_t kMaxRowGroupBytes = 32 << 20;
 constexpr size_t kTextPartBytes = 1 << 20;
 constexpr size_t kStepsPerEncodedByte = 10;
@@ -71,6 +72,11 @@ void append_decimals(const Vector& vector, const OutputColumn& column, ColumnVal
             : get_decimal(vector, row);
     if (!decimal) refuse_value(column, vector.get_values<std::string_view>()[row]);
     if (decimal->scale > column.scale) refuse_value(column, format_decimal(*decimal));
+    // The column's precision is only assumed if the value has no type modifier.
+    if (const Int128 bound = get_power_of_ten(column.precision - column.scale + decimal->scale);
+        decimal->unscaled >= bound || decimal->unscaled <= -bound) {
+      refuse_value(column, format_decimal(*decimal));
+    }
     scaled.get_values<Int128>()[row] =
         decimal->unscaled * get_power_of_ten(column.scale - decimal->scale);
   }
@@ -80,12 +86,7 @@ void append_decimals(const Vector& vector, const OutputColumn& column, ColumnVal
   append_values<Int128>(scaled, output, boost::endian::native_to_big<Int128>);
 }
 
-void append_column(const Vector& vector, const OutputColumn& column, ColumnValues& output) {
-  std::vector<int16_t>& levels = output.definition_levels;
-  const size_t offset = levels.size();
-  levels.resize(offset + vector.row_count, 1);
-  for (uint32_t row = 0; vector.nulls && row < vector.row_count; ++row)
-    levels[offset + row] = vector.nulls[row] != 0 ? 0 : 1;
+void append_present_values(const Vector& vector, const OutputColumn& column, ColumnValues& output) {
   switch (column.type_id) {
     case TypeId::kDate:
       return append_times<int32_t>(vector, column, kUnixEpochSeconds / 86'400, output);
@@ -104,7 +105,7 @@ void append_column(const Vector& vector, const OutputColumn& column, ColumnValue
     case TypeId::kText:
     case TypeId::kOpaque:
       for (uint32_t row = 0; row < vector.row_count; ++row) {
-        if (levels[offset + row] == 0) continue;
+        if (vector.nulls && vector.nulls[row] != 0) continue;
         const std::string_view value = vector.get_values<std::string_view>()[row];
         output.values += value;
         output.lengths.push_back(value.size());
@@ -113,6 +114,17 @@ void append_column(const Vector& vector, const OutputColumn& column, ColumnValue
     default:
       return append_values<int64_t>(vector, output);
   }
+}
+
+void append_column(const Vector& vector, const OutputColumn& column, ColumnValues& output) {
+  if (column.is_list)
+    return append_present_values(unnest_arrays(vector, column, output), column, output);
+  std::vector<int16_t>& levels = output.definition_levels;
+  const size_t offset = levels.size();
+  levels.resize(offset + vector.row_count, 1);
+  for (uint32_t row = 0; vector.nulls && row < vector.row_count; ++row)
+    levels[offset + row] = vector.nulls[row] != 0 ? 0 : 1;
+  append_present_values(vector, column, output);
 }
 
 std::string compress_part(std::string bytes, Compression compression) {
@@ -133,11 +145,12 @@ std::optional<std::string> FileEncoder::add_batch(const Batch& batch) {
     for (size_t index = 0; index < columns_.size(); ++index) {
       ColumnValues& values = columns_[index];
       append_column(flatten_vector(batch.columns[index]), encoding_.columns[index], values);
-      byte_count += values.values.size() + values.definition_levels.size() * sizeof(int16_t) +
-                    values.lengths.size() * sizeof(uint32_t);
+      byte_count +=
+          values.values.size() +
+          (values.definition_levels.size() + values.repetition_levels.size()) * sizeof(int16_t) +
+          values.lengths.size() * sizeof(uint32_t);
     }
-    return finish_part_if(columns_[0].definition_levels.size() >= kMaxRowGroupRowCount ||
-                              byte_count >= kMaxRowGroupBytes,
+    return finish_part_if(row_count_ >= kMaxRowGroupRowCount || byte_count >= kMaxRowGroupBytes,
                           byte_count);
   }
   if (encoding_.format == FileFormat::kJsonLines) {
@@ -169,6 +182,7 @@ std::optional<std::string> FileEncoder::finish_part() {
     part = load_arrow_module().encode_row_group(encoding_, columns_);
     for (ColumnValues& column : columns_) {
       column.definition_levels.clear();
+      column.repetition_levels.clear();
       column.values.clear();
       column.lengths.clear();
     }

@@ -16,7 +16,8 @@ class FileEncoder {
 
   // Of the last returned part, without the rows of add_bytes().
   [[nodiscard]] int64_t get_part_row_count() const { return part_row_count_; }
-  // The columns have the types of encoding.columns. Returns a part if one is complete.
+  // The columns have the types of encoding.columns, and kOpaque for a list. Returns a part if one
+  // is complete.
   std::optional<std::string> add_batch(const Batch& batch);
   // The same for formatted bytes. Precondition: the format is kPostgres.
   std::optional<std::string> add_bytes(std::string_view bytes);

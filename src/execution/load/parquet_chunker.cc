@@ -7,7 +7,10 @@ ParquetChunker::ParquetChunker(std::unique_ptr<FileReader> reader, const std::st
                                size_t max_bytes)
     : max_bytes_(max_bytes),
       file_(load_arrow_module().open_parquet_file(std::move(reader), path, columns,
-                                                  make_memory_limit(budget, max_bytes))) {}
+                                                  make_memory_limit(budget, max_bytes))) {
+  if (!file_->has_target_column())
+    throw_error(sqlstate::kBadCopyFileFormat, "file \"{}\" has none of the columns", path);
+}
 
 std::optional<CopyChunk> ParquetChunker::read_chunk(bool may_pack, size_t text_bytes) {
   CopyChunk chunk{.line_end = LineEnd::kNewline};

@@ -254,8 +254,9 @@ class NodeValidator {
         columns.size() == std::max<size_t>(outputs.size(), 1) && node_.output_columns.size() == 2,
         "an encoder has a wrong number of columns");
     for (size_t index = 0; index < columns.size(); ++index)
-      check_representation(outputs.empty() ? TypeId::kText : outputs[index].type_id,
-                           columns[index]);
+      check_representation(
+          outputs.empty() || outputs[index].is_list ? TypeId::kText : outputs[index].type_id,
+          columns[index]);
     available_columns_.clear();
     define_columns(node_.output_columns);
     check_representation(TypeId::kText, node_.output_columns[0]);
