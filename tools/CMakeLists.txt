@@ -20,6 +20,7 @@ target_compile_definitions(mppctl PRIVATE MPP_VERSION="${PROJECT_VERSION}"
 target_link_libraries(mppctl PRIVATE absl::cleanup absl::strings CLI11::CLI11 fmt::fmt mpp_engine
                       nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::LIBPQ
                       Threads::Threads tomlplusplus::tomlplusplus)
+add_dependencies(mppctl mpp_formats)
 if(MPP_SANITIZE MATCHES address)
   execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so
                   OUTPUT_VARIABLE sanitizer_runtime OUTPUT_STRIP_TRAILING_WHITESPACE)

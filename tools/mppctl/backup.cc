@@ -1,5 +1,7 @@
 // Takes an online backup. README.md explains why it is consistent.
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -10,6 +12,7 @@
 
 #include "common/backup_and_standby.h"
 #include "common/serialization.h"
+#include "common/url.h"
 #include "mppctl/backup_completion.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
@@ -20,15 +23,19 @@
 #include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
+#include "mppctl/repository_backup.h"
 #include "mppctl/standby.h"
+#include "storage/segment.h"
 #include "storage/table/records.h"
-#include "storage/table/segment_builder.h"
 
 namespace mppctl {
 namespace {
 
 constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
 constexpr int kMaxPauseAttemptCount = 3;
+// A session of a node uploads one segment at a time, and takes a while to start.
+constexpr size_t kMaxUploadSessionCount = 4;
+constexpr size_t kSegmentsPerUploadSession = 16;
 // Commits resume by themselves if the backup or a node stalls.
 constexpr char kPauseStatement[] =
     "BEGIN; SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '1s'; "
@@ -82,13 +89,6 @@ bool try_link_equal_file(const fs::path& path, const mpp::FileSummary& summary,
   return true;
 }
 
-// Returns the parts of a segment file's name that are equal on all replicas.
-std::string get_segment_identity(const fs::path& path) {
-  const std::string file_name = path.filename();
-  return mpp::copy_checksum_to_file_name(mpp::get_content_key({{.file_name = file_name}}),
-                                         file_name);
-}
-
 // Returns the paths by segment identity. Without a checksum, that does not imply equal bytes.
 std::map<std::string, std::string> index_segment_paths(const Manifest& manifest) {
   std::map<std::string, std::string> paths;
@@ -96,6 +96,11 @@ std::map<std::string, std::string> index_segment_paths(const Manifest& manifest)
     if (mpp::has_checksum_in_file_name(path)) paths.emplace(get_segment_identity(path), path);
   }
   return paths;
+}
+
+void check_byte_count(const std::string& path, const mpp::FileSummary& summary, uint64_t expected) {
+  if (summary.byte_count == expected) return;
+  throw_error("file \"{}\" has {} bytes instead of {}", path, summary.byte_count, expected);
 }
 
 // Writes one data node's part, on this machine or on the node's.
@@ -159,9 +164,11 @@ struct PartWriter {
 
 class Backup {
  public:
+  // With `upload`, the segments go there, and no manifest is written.
   Backup(const ClusterConfig& config, const Options& options, const NodeConfig& coordinator,
-         fs::path output_directory, FailedSources failed_sources)
+         fs::path output_directory, FailedSources failed_sources, RepositoryUpload* upload)
       : config_(config),
+        upload_(upload),
         options_(options),
         cluster_directory_(get_cluster_directory(options)),
         coordinator_node_(coordinator),
@@ -191,12 +198,13 @@ class Backup {
     {
       Progress progress("Copied");
       copy_coordinator_wal(end_position, progress);
-      check_backup_wal(output_directory_);
+      check_backup_wal(output_directory_ / kBackupCoordinatorName);
       run_in_parallel(parts_.size(), [&](size_t index) { write_part(parts_[index], progress); });
       write_file(output_directory_ / kBackupPasswordName, config_.password + "\n");
     }
     summarize_coordinator_files();
     if (!options_.base_backup_directory.empty()) link_coordinator_files();
+    if (upload_ != nullptr) return manifest_;
     write_manifest(output_directory_, manifest_);
     fmt::print(stderr, "Reused {} MB\n", reused_bytes_ / 1'000'000);
     return manifest_;
@@ -208,15 +216,17 @@ class Backup {
     const fs::path target = output_directory_ / kBackupCoordinatorName;
     fs::remove_all(target);
     store_password(config_, cluster_directory_);
-    const CommandResult result = run_command(
-        {.arguments = {find_runtime().server_prefix / "bin/pg_basebackup", "--pgdata", target,
-                       "--checkpoint=fast", "--wal-method=none", "--no-manifest", "--no-password",
-                       fmt::format("--dbname=host={} port={} user=postgres passfile=pgpass "
-                                   "sslmode=disable gssencmode=disable",
-                                   get_local_address(coordinator_node_), coordinator_node_.port)},
-         .working_directory = cluster_directory_,
-         .lock = &lock,
-         .is_killed_with_caller = true});
+    Command command{
+        .arguments = {find_runtime().server_prefix / "bin/pg_basebackup", "--pgdata", target,
+                      "--checkpoint=fast", "--wal-method=none", "--no-manifest", "--no-password",
+                      fmt::format("--dbname=host={} port={} user=postgres passfile=pgpass "
+                                  "sslmode=disable gssencmode=disable",
+                                  get_local_address(coordinator_node_), coordinator_node_.port)},
+        .working_directory = cluster_directory_,
+        .lock = &lock,
+        .is_killed_with_caller = true};
+    if (upload_ != nullptr) command.arguments.emplace_back("--no-sync");
+    const CommandResult result = run_command(command);
     if (!result.is_success) {
       throw_error("could not copy node \"{}\":\n{}", coordinator_node_.name, result.output);
     }
@@ -358,7 +368,7 @@ class Backup {
       const fs::path path = output_directory_ / kBackupCoordinatorName / "pg_wal" / name;
       download_file(coordinator_, "pg_wal/" + name, used_bytes, path);
       fs::resize_file(path, file_bytes);
-      sync_path(path);
+      if (upload_ == nullptr) sync_path(path);
       progress.expected_bytes += used_bytes;
       progress.copied_bytes += used_bytes;
     };
@@ -392,27 +402,71 @@ class Backup {
     return part.store_file(path, byte_count, {});
   }
 
+  // Removes the segments from `files`. The first session's lock keeps them for the others too.
+  void upload_segments(PartWriter& part, mpp::PartFileSizes& files, Progress& progress) {
+    const auto add_file = [&](const std::string& path, const mpp::FileSummary& summary) {
+      progress.copied_bytes += summary.byte_count;
+      const std::lock_guard lock(mutex_);
+      manifest_.files[path] = summary;
+    };
+    mpp::PartFileSizes pending;
+    std::erase_if(files, [&](const auto& file) {
+      if (file.first == mpp::kRestoredRecordsFileName) return false;
+      const std::string path = part.directory.filename() / file.first;
+      if (const auto summary = upload_->try_reuse_segment(path, file.second)) {
+        add_file(path, *summary);
+      } else {
+        pending.emplace_back(path, file.second);
+      }
+      return true;
+    });
+    std::atomic<size_t> next_index = 0;
+    const size_t session_count =
+        std::min(kMaxUploadSessionCount, 1 + pending.size() / kSegmentsPerUploadSession);
+    run_in_parallel(session_count, [&](size_t session_index) {
+      const absl::Cleanup stop_others = [&] { next_index = pending.size(); };
+      std::optional<Connection> own_connection;
+      Connection& node = session_index == 0
+                             ? *part.connection
+                             : own_connection.emplace(connect_to_node(config_, *part.node));
+      for (size_t index = next_index++; index < pending.size(); index = next_index++) {
+        const auto& [path, byte_count] = pending[index];
+        try {
+          const mpp::FileSummary summary = upload_->upload_segment(node, path);
+          check_byte_count(path, summary, byte_count);
+          add_file(path, summary);
+        } catch (const std::runtime_error& error) {
+          // A node that cannot reach the store fails for all its shards.
+          const bool is_store_error = absl::StrContains(error.what(), mpp::kObjectUrlPrefix);
+          throw PartError(
+              {part.node->name, is_store_error ? std::nullopt : find_shard_of_file(node, path)},
+              error.what());
+        }
+      }
+    });
+  }
+
   void write_part(PartWriter& part, Progress& progress) {
     const fs::path name = part.directory.filename();
     std::string current_path;
     try {
-      const mpp::PartFileSizes files = part.begin_part();
+      mpp::PartFileSizes files = part.begin_part();
       // An open snapshot would keep the record table from being vacuumed.
       part.connection->execute_statement("COMMIT");
       for (const auto& [path, byte_count] : files) progress.expected_bytes += byte_count;
+      if (upload_ != nullptr) upload_segments(part, files, progress);
       for (const auto& [path, byte_count] : files) {
         current_path = path;
         const mpp::StoredFile file = link_or_copy_file(part, path, byte_count);
-        if (file.summary.byte_count != byte_count) {
-          throw_error("file \"{}\" has {} bytes instead of {}", path, file.summary.byte_count,
-                      byte_count);
-        }
+        check_byte_count(path, file.summary, byte_count);
         progress.copied_bytes += byte_count;
         const std::lock_guard lock(mutex_);
         manifest_.files[name / path] = file.summary;
         if (file.is_reused) reused_bytes_ += byte_count;
       }
       part.connection->execute_statement("SELECT pg_advisory_unlock_all()");
+    } catch (const PartError&) {
+      throw;
     } catch (const std::exception& error) {
       throw PartError({part.node->name, find_shard_of_file(*part.connection, current_path)},
                       error.what());
@@ -449,6 +503,7 @@ class Backup {
   }
 
   const ClusterConfig& config_;
+  RepositoryUpload* const upload_;
   const Options& options_;
   const fs::path cluster_directory_;
   const NodeConfig& coordinator_node_;
@@ -467,20 +522,43 @@ class Backup {
   uint64_t reused_bytes_ = 0;
 };
 
+// Repeats `attempt` while it fails for a replica or a node that it has not yet avoided.
+template <typename Attempt>
+auto retry_with_other_replicas(const ClusterConfig& config, Attempt attempt) {
+  for (FailedSources failed_sources;;) {
+    try {
+      return attempt(failed_sources);
+    } catch (const PartError& error) {
+      if (config.mirror_count == 0 || !failed_sources.insert(error.source).second) throw;
+      fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());
+    }
+  }
+}
+
 }  // namespace
+
+Manifest stage_backup(const ClusterConfig& config, const Options& options,
+                      const NodeConfig& coordinator, const fs::path& staging_directory,
+                      const FileDescriptor& lock, RepositoryUpload& upload) {
+  Options staging_options = options;
+  staging_options.is_backup_on_nodes = false;
+  return retry_with_other_replicas(config, [&](const FailedSources& failed_sources) -> Manifest {
+    if (!failed_sources.empty()) upload.check_is_registered();
+    return Backup(config, staging_options, coordinator, staging_directory, failed_sources, &upload)
+        .run(lock);
+  });
+}
 
 void back_up_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig stored = read_stored_config(options);
-  ClusterConfig config = update_node_list(stored, options);
-  append_removed_nodes(stored, config);
-  if (fs::exists(directory / kFormerConfigFileName))
-    append_removed_nodes(read_config(directory / kFormerConfigFileName), config);
+  const ClusterConfig config = read_backup_config(options);
   const std::optional<Server> coordinator = find_local_coordinator(config, directory);
   if (!coordinator) {
     throw_error("a backup runs beside the coordinator, but none is running on host \"{}\"",
                 config.local_host);
   }
+  if (mpp::is_object_url(options.backup_directory.native()))
+    return back_up_to_url(config, options, *coordinator);
   const fs::path output_directory = fs::weakly_canonical(fs::absolute(options.backup_directory));
   const fs::path marker_path = output_directory / kUnfinishedMarkerName;
   if (!fs::exists(marker_path) && fs::exists(output_directory) &&
@@ -506,9 +584,9 @@ void back_up_cluster(const Options& options) {
     verify_local_files(output_directory, manifest, are_parts_on_nodes);
     return finish_backup(config, output_directory, manifest, are_parts_on_nodes);
   }
-  FailedSources failed_sources;
   std::optional<Backup> backup;
-  backup.emplace(config, options, coordinator->get_node(), output_directory, failed_sources);
+  backup.emplace(config, options, coordinator->get_node(), output_directory, FailedSources(),
+                 nullptr);
   fs::create_directories(output_directory);
   // Each entry is private by itself, so the servers' user may be allowed to reach its own.
   constexpr fs::perms kSearchable = fs::perms::group_exec | fs::perms::others_exec;
@@ -517,16 +595,12 @@ void back_up_cluster(const Options& options) {
       fs::perms::owner_all | (options.is_backup_on_nodes ? kSearchable : fs::perms::none));
   const FileDescriptor marker(marker_path, O_WRONLY | O_CREAT);
   lock_marker(marker);
-  while (true) {
-    try {
-      return finish_backup(config, output_directory, backup->run(marker),
-                           options.is_backup_on_nodes);
-    } catch (const PartError& error) {
-      if (config.mirror_count == 0 || !failed_sources.insert(error.source).second) throw;
-      fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());
-      backup.emplace(config, options, coordinator->get_node(), output_directory, failed_sources);
-    }
-  }
+  retry_with_other_replicas(config, [&](const FailedSources& failed_sources) {
+    if (!failed_sources.empty())
+      backup.emplace(config, options, coordinator->get_node(), output_directory, failed_sources,
+                     nullptr);
+    finish_backup(config, output_directory, backup->run(marker), options.is_backup_on_nodes);
+  });
 }
 
 }  // namespace mppctl

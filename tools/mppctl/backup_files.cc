@@ -1,7 +1,5 @@
 #include "mppctl/backup_files.h"
 
-#include <absl/strings/escaping.h>
-#include <openssl/sha.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -20,7 +18,7 @@ namespace mppctl {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, consistent_at, data_node_count, settings,
                                                 directories, files, replicas, cluster_version,
-                                                are_parts_on_nodes)
+                                                are_parts_on_nodes, cluster_id, index_objects)
 
 namespace {
 
@@ -29,17 +27,7 @@ constexpr int kManifestVersion = 2;
 constexpr std::chrono::seconds kProgressInterval{2};
 
 std::string compute_checksum(const nlohmann::json& content) {
-  const std::string text = content.dump();
-  std::string bytes(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-         reinterpret_cast<unsigned char*>(bytes.data()));
-  return absl::BytesToHexString(bytes);
-}
-
-void check_relative_path(const fs::path& path) {
-  if (path.empty() || path.is_absolute() || std::ranges::count(path, fs::path("..")) > 0) {
-    throw_error("path \"{}\" is outside the backup", path.string());
-  }
+  return mpp::summarize_bytes(content.dump()).sha256;
 }
 
 fs::path find_manifest(const fs::path& backup_directory) {
@@ -60,27 +48,38 @@ bool Manifest::has_part(const std::string& name) const {
 
 std::string get_backup_node_name(size_t data_index) { return fmt::format("data{}", data_index); }
 
+void check_relative_path(const fs::path& path) {
+  if (path.empty() || path.is_absolute() || std::ranges::count(path, fs::path("..")) > 0) {
+    throw_error("path \"{}\" is outside the backup", path.string());
+  }
+}
+
+std::string format_manifest(const Manifest& manifest) {
+  const nlohmann::json content = manifest;
+  const nlohmann::json root{
+      {"version", kManifestVersion}, {"content", content}, {"sha256", compute_checksum(content)}};
+  return root.dump(1) + "\n";
+}
+
 void write_manifest(const fs::path& backup_directory, const Manifest& manifest) {
   for (const auto& entry : fs::recursive_directory_iterator(backup_directory)) {
     if (entry.is_directory()) sync_path(entry.path());
   }
-  const nlohmann::json content = manifest;
-  const nlohmann::json root{
-      {"version", kManifestVersion}, {"content", content}, {"sha256", compute_checksum(content)}};
-  write_file(backup_directory / mpp::kManifestFileName, root.dump(1) + "\n");
+  write_file(backup_directory / mpp::kManifestFileName, format_manifest(manifest));
   sync_path(backup_directory.parent_path());
 }
 
 Manifest read_manifest(const fs::path& backup_directory) {
   const fs::path path = find_manifest(backup_directory);
-  const std::optional<std::string> text = read_file(path);
-  if (!text) {
-    throw_error("\"{}\" is not a complete backup: could not read its {}", backup_directory.string(),
-                mpp::kManifestFileName);
-  }
+  if (const std::optional<std::string> text = read_file(path)) return parse_manifest(*text, path);
+  throw_error("\"{}\" is not a complete backup: could not read its {}", backup_directory.string(),
+              mpp::kManifestFileName);
+}
+
+Manifest parse_manifest(const std::string& text, const std::string& name) {
   Manifest manifest;
   try {
-    const auto root = nlohmann::json::parse(*text);
+    const auto root = nlohmann::json::parse(text);
     if (root.at("version") != 1 && root.at("version") != kManifestVersion) {
       throw_error("its version is not 1 or {}", kManifestVersion);
     }
@@ -88,10 +87,10 @@ Manifest read_manifest(const fs::path& backup_directory) {
       throw_error("its checksum does not match");
     }
     manifest = root.at("content").get<Manifest>();
-    for (const std::string& name : manifest.directories) check_relative_path(name);
-    for (const auto& [name, summary] : manifest.files) check_relative_path(name);
+    for (const std::string& path : manifest.directories) check_relative_path(path);
+    for (const auto& [path, summary] : manifest.files) check_relative_path(path);
   } catch (const std::exception& error) {
-    throw_error("the manifest \"{}\" is corrupt: {}", path.string(), error.what());
+    throw_error("the manifest \"{}\" is corrupt: {}", name, error.what());
   }
   mpp::check_stored_version("the backup", manifest.cluster_version, mpp::kSupportedVersions);
   return manifest;

@@ -33,10 +33,20 @@ struct Manifest {
   uint32_t cluster_version = 0;
   // Whether the data nodes have written their parts. Always false before release 0.3.1.
   bool are_parts_on_nodes = false;
+  // These two are set only in a repository, where the index objects have the list of files.
+  std::string cluster_id;
+  std::vector<std::string> index_objects;
 
   // A data node that was down has no part.
   [[nodiscard]] bool has_part(const std::string& name) const;
 };
+
+// Throws if `path` could lead out of the backup.
+void check_relative_path(const fs::path& path);
+
+std::string format_manifest(const Manifest& manifest);
+// `name` is for the error message.
+Manifest parse_manifest(const std::string& text, const std::string& name);
 
 // The manifest is written last, so a backup that has one is complete.
 void write_manifest(const fs::path& backup_directory, const Manifest& manifest);

@@ -26,7 +26,7 @@ mpp::ShardMap read_layout_file(const fs::path& path) {
 }
 
 bool has_layout_change_in_wal(const fs::path& backup_directory) {
-  return has_wal_record(backup_directory,
+  return has_wal_record(backup_directory / kBackupCoordinatorName,
                         "--relation=1664/0/" + fs::path(kLayoutFilePath).filename().string());
 }
 

@@ -2,14 +2,13 @@
 
 #include <regex>
 
-#include "mppctl/backup_files.h"
 #include "mppctl/process.h"
 #include "mppctl/runtime.h"
 
 namespace mppctl {
 
-bool has_wal_record(const fs::path& backup_directory, const std::string& filter) {
-  const fs::path directory = fs::absolute(backup_directory) / kBackupCoordinatorName;
+bool has_wal_record(const fs::path& coordinator_directory, const std::string& filter) {
+  const fs::path directory = fs::absolute(coordinator_directory);
   const std::string label = read_file(directory / "backup_label").value_or("");
   std::smatch match;
   if (!std::regex_search(label, match, std::regex(R"(START WAL LOCATION: (\S+) \(file (\w{8}))")))
@@ -22,10 +21,10 @@ bool has_wal_record(const fs::path& backup_directory, const std::string& filter)
              .output.find("rmgr: ") != std::string::npos;
 }
 
-void check_backup_wal(const fs::path& backup_directory) {
-  if (!has_wal_record(backup_directory, "--rmgr=LogicalMessage"))
+void check_backup_wal(const fs::path& coordinator_directory) {
+  if (!has_wal_record(coordinator_directory, "--rmgr=LogicalMessage"))
     throw_error("the backup is corrupt: its WAL ends before the consistent point");
-  if (has_wal_record(backup_directory, "--rmgr=Tablespace"))
+  if (has_wal_record(coordinator_directory, "--rmgr=Tablespace"))
     throw_error("a backup cannot include a tablespace, but one was created while it was taken");
 }
 

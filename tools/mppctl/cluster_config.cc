@@ -10,6 +10,7 @@
 
 #include "common/types.h"
 #include "common/url.h"
+#include "execution/load/store_access.h"
 
 namespace mppctl {
 namespace {
@@ -193,16 +194,37 @@ void parse_mirrors(const toml::table& table, ClusterConfig& config) {
   }
 }
 
+ArchiveConfig parse_archive(const toml::table& table) {
+  check_keys(table, {"url", "interval_seconds", "keep_days"});
+  const ArchiveConfig defaults;
+  return {get_value<std::string>(table, "url"),
+          get_value<int>(table, "interval_seconds", defaults.interval_seconds),
+          get_value<int>(table, "keep_days", defaults.keep_day_count)};
+}
+
+void validate_archive(const ArchiveConfig& archive) {
+  if (archive.url.empty()) return;
+  if (!mpp::is_object_url(archive.url)) throw_error("the archive's URL must start with s3://");
+  mpp::check_url_syntax(archive.url);
+  if (archive.interval_seconds < 1 || archive.interval_seconds > 86400)
+    throw_error("the archive's interval_seconds must be from 1 to 86400, not {}",
+                archive.interval_seconds);
+  if (archive.keep_day_count < 1)
+    throw_error("the archive's keep_days must be at least 1, not {}", archive.keep_day_count);
+}
+
 ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
-  check_keys(table,
-             {"directory", "local_host", "secret", "secret_file", "password", "password_file",
-              "settings", "set_options", "mirrors", "mirror", "coordinator", "data", "standby"});
+  check_keys(table, {"directory", "local_host", "secret", "secret_file", "password",
+                     "password_file", "settings", "set_options", "mirrors", "mirror", "coordinator",
+                     "data", "standby", "archive"});
   ClusterConfig config{.local_host = get_value<std::string>(table, "local_host", ""),
                        .secret = read_credential(table, "secret", path),
                        .password = read_credential(table, "password", path)};
   if (table.contains("directory")) {
     config.directory = path.parent_path() / get_local_path(table, "directory");
   }
+  if (table.contains("archive"))
+    config.archive = parse_archive(require_table(table.get("archive"), "archive"));
   add_settings(table.get("settings"), "", config.settings);
   if (const toml::array* names = table["set_options"].as_array()) {
     for (const toml::node& name : *names) {
@@ -269,6 +291,7 @@ const char* get_role_name(Role role) {
 
 void validate_config(const ClusterConfig& config) {
   validate_nodes(config.nodes);
+  validate_archive(config.archive);
   const std::span<const NodeConfig> nodes = config.get_data_nodes();
   const size_t unzoned_count = std::ranges::count(nodes, "", &NodeConfig::zone);
   if (unzoned_count != 0 && unzoned_count != nodes.size())
@@ -371,6 +394,11 @@ std::string serialize_config(const ClusterConfig& config) {
   toml::table root{{"local_host", config.local_host},
                    {"mirrors", static_cast<int64_t>(config.mirror_count)}};
   insert_settings(root, config.settings);
+  if (const ArchiveConfig& archive = config.archive; !archive.url.empty()) {
+    root.insert("archive", toml::table{{"url", archive.url},
+                                       {"interval_seconds", archive.interval_seconds},
+                                       {"keep_days", archive.keep_day_count}});
+  }
   toml::array option_names;
   for (const std::string& name : config.option_setting_names) option_names.push_back(name);
   if (!option_names.empty()) root.insert("set_options", std::move(option_names));

@@ -34,6 +34,14 @@ struct NodeConfig {
   [[nodiscard]] bool is_coordinator() const { return engine_port == 0; }
 };
 
+struct ArchiveConfig {
+  // Empty if nothing is archived.
+  std::string url;
+  // Between the beginnings of two restore points.
+  int interval_seconds = 30;
+  int keep_day_count = 7;
+};
+
 struct ClusterConfig {
   // The coordinator, the data nodes by index, and then any standby.
   std::vector<NodeConfig> nodes;
@@ -44,6 +52,7 @@ struct ClusterConfig {
   size_t mirror_count = 0;
   // The mirror servers of release 0.1.0, until the upgrade has replaced them.
   std::vector<NodeConfig> former_mirrors;
+  ArchiveConfig archive;
   // The host whose nodes run on this machine.
   std::string local_host;
   // These three are never serialized, and are empty unless the file gives them.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "mppctl/activity.h"
+#include "mppctl/archiver.h"
 #include "mppctl/handover.h"
 #include "mppctl/missing_files.h"
 #include "mppctl/shards.h"
@@ -116,6 +117,7 @@ void stop_cluster(const Options& options) {
   }
   if (options.node_names.empty())
     std::ranges::copy(list_former_mirrors(config, directory), std::back_inserter(servers));
+  if (options.node_names.empty()) stop_archiver(directory);
   // The coordinator stops first, so that its last transactions find the data nodes running.
   for (const bool is_coordinator : {true, false}) {
     const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
@@ -158,7 +160,7 @@ void print_status(const Options& options) {
   std::fflush(stdout);
   if (!options.is_json) fmt::print("{}", describe_activity(servers, config.password));
   std::fflush(stdout);
-  if (options.checks_health) check_health(update_node_list(config, options));
+  if (options.checks_health) check_health(update_node_list(config, options), directory);
 }
 
 }  // namespace mppctl

@@ -19,7 +19,11 @@ inline constexpr char kRestoreMarkerName[] = "restore.unfinished";
 struct Options {
   fs::path directory;
   fs::path config_path;
+  // May be a URL.
   fs::path backup_directory;
+  std::string target_time;
+  double keep_day_count = 0;
+  std::optional<std::string> archive_url;
   // An earlier backup whose segment files are reused.
   fs::path base_backup_directory;
   // Makes each data node write its part of a backup on its own machine.
@@ -89,12 +93,15 @@ void print_status(const Options& options);
 // Prints gauges in the text format of Prometheus, also if no coordinator answers.
 void print_metrics(const Options& options);
 // Throws an error that lists the cluster's problems, if it has any.
-void check_health(const ClusterConfig& config);
+void check_health(const ClusterConfig& config, const fs::path& directory);
 void promote_standby(const Options& options);
 void detach_standby(const Options& options);
 void attach_standby(const Options& options);
 void back_up_cluster(const Options& options);
 void restore_cluster(const Options& options);
 void verify_backup(const Options& options);
+void list_backups(const Options& options);
+void expire_backups(const Options& options);
+void run_archiver(const Options& options);
 
 }  // namespace mppctl

@@ -16,6 +16,15 @@ std::string refuse_url(const std::string& value) {
   return fmt::format("expected a local path, but got a URL that starts with \"{}:/\"", scheme);
 }
 
+std::string refuse_unknown_url(const std::string& value) {
+  if (mpp::is_object_url(value) || mpp::find_url_scheme(value).empty()) return "";
+  return "the only kind of URL is s3://BUCKET/PREFIX; a local path may start with ./";
+}
+
+std::string require_url(const std::string& value) {
+  return mpp::is_object_url(value) ? "" : "expected a URL of the form s3://BUCKET/PREFIX";
+}
+
 CLI::App* add_cluster_command(CLI::App& application, const char* name, const char* description,
                               void (*run_command)(const Options&), Options& options) {
   CLI::App* command = application.add_subcommand(name, description);
@@ -44,6 +53,10 @@ void add_layout_options(CLI::App* command, Options& options) {
       ->excludes(config);
   command->add_flag("--standby", options.has_standby, "Add a standby coordinator")
       ->excludes(config);
+  command
+      ->add_option("--archive", options.archive_url,
+                   "s3:// URL for continuous archiving, or '' for none; kept for later starts")
+      ->excludes(config);
   command->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
       ->type_name("NAME=VALUE")
       ->allow_extra_args(false);
@@ -66,8 +79,8 @@ void add_commands(CLI::App& application, Options& options) {
                           back_up_cluster, options);
   backup
       ->add_option("--to", options.backup_directory,
-                   "Absent or empty directory, or that of an interrupted backup")
-      ->check(refuse_url)
+                   "s3:// URL, an absent or empty directory, or that of an interrupted backup")
+      ->check(refuse_unknown_url)
       ->required();
   backup
       ->add_option("--base", options.base_backup_directory,
@@ -89,10 +102,30 @@ void add_commands(CLI::App& application, Options& options) {
       ->allow_extra_args(false);
   verify->callback([&options] { verify_backup(options); });
   for (CLI::App* command : {restore, verify}) {
-    command->add_option("--from", options.backup_directory, "Directory of the backup")
-        ->check(refuse_url)
+    command->add_option("--from", options.backup_directory, "Directory or s3:// URL of the backup")
+        ->check(refuse_unknown_url)
         ->required();
+    command->add_option("--target-time", options.target_time,
+                        "At a URL, use the last backup up to this time (default: the newest)");
   }
+  CLI::App* list =
+      application.add_subcommand("list-backups", "Print the times of the backups at a URL");
+  list->callback([&options] { list_backups(options); });
+  CLI::App* expire =
+      application.add_subcommand("expire-backups", "Remove the old backups at a URL");
+  expire
+      ->add_option("--keep-days", options.keep_day_count,
+                   "Keep what a restore to any time in these last days needs")
+      ->check(CLI::Range(0.0, 100000.0))
+      ->required();
+  expire->callback([&options] { expire_backups(options); });
+  for (CLI::App* command : {list, expire})
+    command->add_option("--from", options.backup_directory, "s3:// URL of the backups")
+        ->check(require_url)
+        ->required();
+  // `start` runs this command, so the help omits it.
+  add_cluster_command(application, "archive", "Add restore points", run_archiver, options)
+      ->group("");
   for (CLI::App* command : {backup, restore}) command->remove_option(command->get_option("--node"));
 
   CLI::App* stop =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mppctl/archiver.h"
 #include "mppctl/commands.h"
 #include "mppctl/shards.h"
 
@@ -123,18 +124,28 @@ void print_metrics(const Options& options) {
   } catch (const PasswordError& error) {
     reason = error.what();
   }
+  if (const auto archive = get_archive_status(config, get_cluster_directory(options))) {
+    print_gauge_header("archive_lag_seconds", "Age of the newest restore point, or Inf.");
+    fmt::print("mpp_archive_lag_seconds {}\n",
+               archive->lag_seconds ? fmt::format("{:.1f}", *archive->lag_seconds) : "+Inf");
+  }
   if (!is_complete) fmt::print(stderr, "The metrics are incomplete: {}\n", reason);
   print_gauge_header("up", "Whether a coordinator has answered all queries for these metrics.");
   fmt::print("mpp_up {:d}\n", is_complete);
 }
 
-void check_health(const ClusterConfig& config) {
+void check_health(const ClusterConfig& config, const fs::path& directory) {
   CoordinatorClient coordinator(config);
   const std::optional<Rows> rows =
       coordinator.try_execute(kQueryPrefix + fmt::format(kProblemQuery, config.has_standby()));
   if (!rows) throw_error("no coordinator answers: {}", coordinator.get_last_error());
   std::string problems;
   for (const auto& row : *rows) problems += "\n  " + row[0];
+  if (const auto archive = get_archive_status(config, directory)) {
+    if (archive->lag_seconds)
+      fmt::print(stderr, "The archive lags by {:.0f} s.\n", *archive->lag_seconds);
+    if (!archive->problem.empty()) problems += "\n  " + archive->problem;
+  }
   if (!problems.empty()) throw_error("the cluster is not healthy:{}", problems);
 }
 

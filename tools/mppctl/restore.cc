@@ -1,10 +1,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <random>
 
 #include "common/backup_and_standby.h"
 #include "common/redundant_file.h"
 #include "common/restore_marker.h"
+#include "common/url.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
 #include "mppctl/backup_wal.h"
@@ -12,6 +14,8 @@
 #include "mppctl/coordinator_files.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/node_readiness.h"
+#include "mppctl/repository_backup.h"
+#include "mppctl/repository_download.h"
 #include "mppctl/shards.h"
 #include "mppctl/standby.h"
 #include "storage/segment.h"
@@ -29,11 +33,21 @@ std::optional<fs::path> get_path_in_node(const std::string& path, const std::str
 
 class BackupReader {
  public:
-  explicit BackupReader(const fs::path& directory)
-      : directory_(fs::absolute(directory)), manifest_(read_manifest(directory_)) {
+  explicit BackupReader(const Options& options) {
+    if (mpp::is_object_url(options.backup_directory.native())) {
+      manifest_ = download_.emplace(options).get_manifest();
+    } else {
+      if (!options.target_time.empty()) throw_error("--target-time needs a URL in --from");
+      directory_ = fs::absolute(options.backup_directory);
+      manifest_ = read_manifest(directory_);
+    }
     check_no_part_is_omitted(manifest_);
   }
 
+  // A part that a data node has written itself comes without the password.
+  [[nodiscard]] bool has_password() const {
+    return download_ || fs::exists(directory_ / kBackupPasswordName);
+  }
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
 
   // Checks the sizes of the node's files, which finds most damage before anything is copied.
@@ -47,40 +61,46 @@ class BackupReader {
     return byte_count;
   }
 
-  // Only verifies the files if `target` is empty.
+  void verify_node(const std::string& node_name, Progress& progress) const {
+    if (!download_) {
+      for (const std::string& path : list_files(node_name)) copy_file(path, {}, progress);
+      return check_node(node_name, directory_ / node_name, SnapshotListCheck::kRequired);
+    }
+    // The checks read all files but the segments.
+    std::string directory = fs::temp_directory_path() / "mppctl.XXXXXX";
+    check_system_call(mkdtemp(directory.data()) != nullptr ? 0 : -1, "create", directory);
+    const absl::Cleanup remove_directory = [&] {
+      std::error_code ignored;
+      fs::remove_all(directory, ignored);
+    };
+    create_directories(node_name, directory);
+    const std::vector<std::string> paths = list_files(node_name);
+    run_transfers(paths.size(), [&](size_t index) {
+      const fs::path path = get_path_in_node(paths[index], node_name).value();
+      copy_file(paths[index], *path.begin() == mpp::kSegmentDirectory ? "" : directory / path,
+                progress);
+    });
+    check_node(node_name, directory, SnapshotListCheck::kRequired);
+  }
+
   void copy_node(const std::string& node_name, const fs::path& target,
                  std::optional<Account> account, Progress& progress) const {
-    std::vector<fs::path> directories;
-    if (!target.empty()) directories.push_back(target);
-    for (const std::string& path : manifest_.directories) {
-      const auto relative_path = get_path_in_node(path, node_name);
-      if (relative_path && !target.empty()) directories.push_back(target / *relative_path);
-    }
-    for (const fs::path& path : directories) {
-      fs::create_directory(path);
-      fs::permissions(path, fs::perms::owner_all);
-    }
-    for (const auto& [path, summary] : manifest_.files) {
-      const auto relative_path = get_path_in_node(path, node_name);
-      if (!relative_path) continue;
-      copy_file(path, target.empty() ? target : target / *relative_path, progress);
-      if (target.empty()) continue;
-      sync_path(target / *relative_path);
-      set_owner(target / *relative_path, account);
-    }
-    const fs::path node_directory = target.empty() ? directory_ / node_name : target;
-    if (node_name == kBackupCoordinatorName) {
-      // The restored server refuses a damaged snapshot list too, and the operator can then drop it.
-      // A refusal here would leave no way to the backup's current rows.
-      check_copied_coordinator_files(node_directory, target.empty() ? SnapshotListCheck::kRequired
-                                                                    : SnapshotListCheck::kSkipped);
-      check_backup_wal(directory_);
+    const std::vector<fs::path> directories = create_directories(node_name, target);
+    const std::vector<std::string> paths = list_files(node_name);
+    const auto restore_file = [&](size_t index) {
+      const fs::path path = target / get_path_in_node(paths[index], node_name).value();
+      copy_file(paths[index], path, progress);
+      sync_path(path);
+      set_owner(path, account);
+    };
+    if (download_) {
+      run_transfers(paths.size(), restore_file);
     } else {
-      for (const auto& [path, byte_count] : mpp::list_part_segments(node_directory)) {
-        mpp::verify_segment_file(node_directory / path, {}, byte_count);
-      }
-      check_part_replicas(manifest_, node_name, node_directory);
+      for (size_t index = 0; index < paths.size(); ++index) restore_file(index);
     }
+    // The restored server refuses a damaged snapshot list too, and the operator can then drop it.
+    // A refusal here would leave no way to the backup's current rows.
+    check_node(node_name, target, SnapshotListCheck::kSkipped);
     // Children first, so that the account cannot interfere with root's copy.
     for (auto path = directories.rbegin(); path != directories.rend(); ++path) {
       sync_path(*path);
@@ -89,13 +109,60 @@ class BackupReader {
   }
 
   std::string read_password(Progress& progress) const {
+    if (download_) {
+      const std::string content = download_->read_file(kBackupPasswordName);
+      return content.substr(0, content.find('\n'));
+    }
     check_size(kBackupPasswordName);
     copy_file(kBackupPasswordName, {}, progress);
     return read_first_line(directory_ / kBackupPasswordName);
   }
 
  private:
+  [[nodiscard]] std::vector<std::string> list_files(const std::string& node_name) const {
+    std::vector<std::string> paths;
+    for (const auto& [path, summary] : manifest_.files) {
+      if (get_path_in_node(path, node_name)) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  // Returns them, each before its children.
+  std::vector<fs::path> create_directories(const std::string& node_name,
+                                           const fs::path& target) const {
+    std::vector<fs::path> directories = {target};
+    for (const std::string& path : manifest_.directories) {
+      if (const auto relative_path = get_path_in_node(path, node_name))
+        directories.push_back(target / *relative_path);
+    }
+    for (const fs::path& path : directories) {
+      fs::create_directory(path);
+      fs::permissions(path, fs::perms::owner_all);
+    }
+    return directories;
+  }
+
+  void check_node(const std::string& node_name, const fs::path& node_directory,
+                  SnapshotListCheck snapshot_check) const {
+    if (node_name == kBackupCoordinatorName) {
+      check_copied_coordinator_files(node_directory, snapshot_check);
+      return check_backup_wal(node_directory);
+    }
+    for (const auto& [path, byte_count] : mpp::list_part_segments(node_directory)) {
+      if (!download_) {
+        mpp::verify_segment_file(node_directory / path, {}, byte_count);
+        continue;
+      }
+      // The node has verified the very bytes whose checksum the manifest has.
+      const auto file = manifest_.files.find(fs::path(node_name) / path);
+      if (file == manifest_.files.end() || file->second.byte_count != byte_count)
+        throw_error("the backup is incomplete: part \"{}\" lacks \"{}\"", node_name, path);
+    }
+    check_part_replicas(manifest_, node_name, node_directory);
+  }
+
   void check_size(const std::string& path) const {
+    if (download_) return;
     std::error_code error;
     const uint64_t byte_count = fs::file_size(directory_ / path, error);
     if (error) {
@@ -109,6 +176,7 @@ class BackupReader {
   }
 
   void copy_file(const std::string& path, const fs::path& target, Progress& progress) const {
+    if (download_) return download_->download_file(path, target, progress);
     if (!target.empty()) {
       fs::copy_file(directory_ / path, target);
       fs::permissions(target, fs::perms::owner_read | fs::perms::owner_write);
@@ -122,8 +190,10 @@ class BackupReader {
     }
   }
 
-  const fs::path directory_;
-  const Manifest manifest_;
+  // Empty for a URL.
+  fs::path directory_;
+  std::optional<RepositoryDownload> download_;
+  Manifest manifest_;
 };
 
 // Empty directories, or links to them, may place the nodes on other file systems.
@@ -187,6 +257,9 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
       // The backup of release 0.3.0 removes only one copy of this file.
       mpp::remove_redundant_file(source / mpp::kCoordinatorStateFileName);
       write_file(source / mpp::kRestoredLayoutMarkerName, "", 0600, context.account);
+      std::random_device device;
+      write_file(source / kRestoreIdFileName, fmt::format("{:08x}{:08x}\n", device(), device()),
+                 0600, context.account);
       fs::rename(source, target);
       sync_path(target.parent_path());
       continue;
@@ -201,10 +274,10 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
 // The copy would consume the replication slots of the original, which may still be running. Only
 // single-user mode starts no subscription worker.
 void disable_subscriptions(const ClusterConfig& config, const Server& server,
-                           const fs::path& backup_directory, const LaunchContext& context) {
+                           const LaunchContext& context) {
   // This file of pg_subscription is absent if the table has been rewritten.
   if (read_file(server.get_data_directory() / "global/6100") == "" &&
-      !has_wal_record(backup_directory, "--relation=1664/0/6100")) {
+      !has_wal_record(server.get_data_directory(), "--relation=1664/0/6100")) {
     return;
   }
   // The start compares the backup's settings with the configuration.
@@ -227,7 +300,7 @@ void disable_subscriptions(const ClusterConfig& config, const Server& server,
 
 // Returns the node count of the backup.
 size_t restore_files(Options options, const fs::path& directory) {
-  const BackupReader backup(options.backup_directory);
+  const BackupReader backup(options);
   const Manifest& manifest = backup.get_manifest();
   fs::create_directories(directory);
   const FileDescriptor lock = lock_directory(directory, options.get_timeout());
@@ -273,9 +346,7 @@ size_t restore_files(Options options, const fs::path& directory) {
   };
   {
     Progress progress("Restored");
-    // A part that a data node has written itself comes without the password.
-    const bool needs_password =
-        config.password.empty() || fs::exists(options.backup_directory / kBackupPasswordName);
+    const bool needs_password = config.password.empty() || backup.has_password();
     const std::string password = needs_password ? backup.read_password(progress) : config.password;
     if (!config.password.empty() && config.password != password) {
       throw_error(
@@ -298,8 +369,7 @@ size_t restore_files(Options options, const fs::path& directory) {
   install_servers(config, servers, context);
   recovery_config.settings.insert(config.settings.begin(), config.settings.end());
   for (const Server& server : servers) {
-    if (server.get_node().is_coordinator())
-      disable_subscriptions(recovery_config, server, options.backup_directory, context);
+    if (server.get_node().is_coordinator()) disable_subscriptions(recovery_config, server, context);
   }
   write_file(directory / "password", config.password + "\n");
   write_file(directory / kConfigFileName, serialize_config(config));
@@ -331,12 +401,18 @@ void restore_cluster(const Options& user_options) {
   } else if (!has_caught_up) {
     wait_for_balance(config, options.get_timeout());
   }
+  if (!config.archive.url.empty() &&
+      fs::path(config.archive.url) / "" == options.backup_directory / "") {
+    fmt::print(stderr,
+               "This cluster is not archived: its archive's URL is that of its source. Choose "
+               "another, and run \"mppctl start\".\n");
+  }
   fs::remove(directory / kRestoreMarkerName);
   sync_path(directory);
 }
 
 void verify_backup(const Options& options) {
-  const BackupReader backup(options.backup_directory);
+  const BackupReader backup(options);
   std::vector<std::string> node_names = {kBackupCoordinatorName};
   for (size_t index = 0; index < backup.get_manifest().data_node_count; ++index) {
     node_names.push_back(get_backup_node_name(index));
@@ -350,9 +426,8 @@ void verify_backup(const Options& options) {
     Progress progress("Verified");
     if (options.node_names.empty()) backup.read_password(progress);
     for (const std::string& name : node_names) progress.expected_bytes += backup.measure_node(name);
-    run_in_parallel(node_names.size(), [&](size_t index) {
-      backup.copy_node(node_names[index], {}, std::nullopt, progress);
-    });
+    run_in_parallel(node_names.size(),
+                    [&](size_t index) { backup.verify_node(node_names[index], progress); });
   }
   if (options.node_names.empty() &&
       !try_check_layout_file(backup.get_manifest(), options.backup_directory)) {

@@ -8,6 +8,7 @@
 
 #include "common/file_limit.h"
 #include "common/restore_marker.h"
+#include "mppctl/archiver.h"
 #include "mppctl/certificates.h"
 #include "mppctl/client_access.h"
 #include "mppctl/commands.h"
@@ -73,11 +74,13 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
       check_same_nodes(*stored, config);
       if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
       config.settings = stored->settings;
+      config.archive = stored->archive;
       config.option_setting_names = stored->option_setting_names;
     }
   }
   if (options.has_mirrors || (stored && stored->mirror_count > 0))
     config.mirror_count = std::max<size_t>(config.mirror_count, 1);
+  if (options.archive_url) config.archive.url = *options.archive_url;
   config.former_mirrors = stored ? stored->former_mirrors : std::vector<NodeConfig>();
   validate_config(config);
   if (options.has_standby) add_local_standby(config);
@@ -134,6 +137,7 @@ std::string describe_local_servers(ClusterConfig config, size_t node_count) {
     if (node.is_coordinator() || node.host == config.local_host) continue;
     node = {.host = node.host, .engine_port = node.engine_port, .role = node.role};
   }
+  config.archive = {};
   config.former_mirrors.clear();
   config.option_setting_names.clear();
   return serialize_config(config);
@@ -412,6 +416,19 @@ void start_servers(const Options& options, bool may_repeat) {
 
 }  // namespace
 
-void start_cluster(const Options& options) { start_servers(options, true); }
+void start_cluster(const Options& options) {
+  try {
+    start_servers(options, true);
+  } catch (const std::runtime_error&) {
+    // After a timeout, the servers go on.
+    try {
+      restart_archiver(options);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "The archiver has not started: {}\n", error.what());
+    }
+    throw;
+  }
+  restart_archiver(options);
+}
 
 }  // namespace mppctl

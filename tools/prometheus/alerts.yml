@@ -50,3 +50,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Snapshots retain half of the data on {{ $labels.node }}; see mpp.live_snapshots."
+      - alert: MppArchiveLags
+        expr: mpp_archive_lag_seconds > 120
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A lost site would lose more than two minutes; see logs/archiver.log."

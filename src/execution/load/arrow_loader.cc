@@ -14,10 +14,12 @@ namespace {
 
 constexpr char kModuleName[] = "pg_mpp_arrow.so";
 
-const ArrowModule* open_arrow_module() {
+const ArrowModule* open_arrow_module(const std::filesystem::path& directory) {
   Dl_info extension{};
   dladdr(kModuleName, &extension);
-  const auto path = std::filesystem::path(extension.dli_fname).replace_filename(kModuleName);
+  const auto path =
+      (directory.empty() ? std::filesystem::path(extension.dli_fname).parent_path() : directory) /
+      kModuleName;
   const auto result = std::make_shared<std::promise<void*>>();
   std::future<void*> function = result->get_future();
   // A thread that a library's initializer starts must inherit blocked signals. Arrow's mimalloc
@@ -38,8 +40,8 @@ const ArrowModule* open_arrow_module() {
 
 }  // namespace
 
-const ArrowModule& load_arrow_module() {
-  static const ArrowModule* const module = open_arrow_module();
+const ArrowModule& load_arrow_module(const std::filesystem::path& directory) {
+  static const ArrowModule* const module = open_arrow_module(directory);
   return *module;
 }
 

@@ -107,22 +107,37 @@ bool is_intact_segment(const fs::path& path) {
 
 }  // namespace
 
-FileSummary summarize_file(const fs::path& path) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> digest(EVP_MD_CTX_new(),
-                                                                       EVP_MD_CTX_free);
-  if (!digest || EVP_DigestInit_ex(digest.get(), EVP_sha256(), nullptr) != 1) {
+FileSummarizer::FileSummarizer() : digest_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  if (!digest_ || EVP_DigestInit_ex(digest_.get(), EVP_sha256(), nullptr) != 1)
     throw Error(sqlstate::kInternalError, "OpenSSL could not start a SHA-256 checksum");
-  }
+}
+
+void FileSummarizer::add_bytes(std::string_view bytes) {
+  byte_count_ += bytes.size();
+  EVP_DigestUpdate(digest_.get(), bytes.data(), bytes.size());
+}
+
+FileSummary FileSummarizer::finish() {
+  std::string checksum(SHA256_DIGEST_LENGTH, '\0');
+  EVP_DigestFinal_ex(digest_.get(), reinterpret_cast<unsigned char*>(checksum.data()), nullptr);
+  return {byte_count_, absl::BytesToHexString(checksum)};
+}
+
+FileSummary summarize_bytes(std::string_view bytes) {
+  FileSummarizer summarizer;
+  summarizer.add_bytes(bytes);
+  return summarizer.finish();
+}
+
+FileSummary summarize_file(const fs::path& path) {
+  FileSummarizer summarizer;
   std::ifstream file = open_file(path);
-  uint64_t byte_count = 0;
   std::string bytes(kReadBytes, '\0');
-  while (file.good()) {
-    byte_count += file.read(bytes.data(), std::ssize(bytes)).gcount();
-    EVP_DigestUpdate(digest.get(), bytes.data(), file.gcount());
-  }
+  while (file.good())
+    summarizer.add_bytes(
+        {bytes.data(), static_cast<size_t>(file.read(bytes.data(), std::ssize(bytes)).gcount())});
   check_file_operation(!file.bad(), "read", path);
-  EVP_DigestFinal_ex(digest.get(), reinterpret_cast<unsigned char*>(bytes.data()), nullptr);
-  return {byte_count, absl::BytesToHexString({bytes.data(), SHA256_DIGEST_LENGTH})};
+  return summarizer.finish();
 }
 
 PartFileSizes list_part_segments(const fs::path& part_directory) {

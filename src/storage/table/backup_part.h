@@ -7,11 +7,14 @@
 #include <absl/functional/function_ref.h>
 
 #include <filesystem>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "common/shard.h"
+
+struct evp_md_ctx_st;
 
 namespace mpp {
 
@@ -22,6 +25,18 @@ struct FileSummary {
   bool operator==(const FileSummary&) const = default;
 };
 
+class FileSummarizer {
+ public:
+  FileSummarizer();
+  void add_bytes(std::string_view bytes);
+  FileSummary finish();
+
+ private:
+  std::unique_ptr<evp_md_ctx_st, void (*)(evp_md_ctx_st*)> digest_;
+  uint64_t byte_count_ = 0;
+};
+
+FileSummary summarize_bytes(std::string_view bytes);
 FileSummary summarize_file(const std::filesystem::path& path);
 
 // The path of each file, relative to the part, and its byte count.
