@@ -127,7 +127,7 @@ package: build
 	rm -rf build/$(PACKAGE)
 	build/bin/mppctl copy-runtime build/$(PACKAGE)
 	cp build/bin/jarrow_generate build/$(PACKAGE)/bin/
-	cp -r CHANGELOG.md LICENSE docs $(wildcard README.md) build/$(PACKAGE)/
+	cp -r CHANGELOG.md LICENSE docs tools/systemd tools/prometheus $(wildcard README.md) build/$(PACKAGE)/
 	tar -C build --owner=0 --group=0 --exclude=$(PACKAGE)/lock -czf build/$(PACKAGE).tar.gz $(PACKAGE)
 
 clean:

@@ -48,6 +48,7 @@ struct Options {
   // The nodes that `recover-shard` prefers among copies of unknown age; the newest first.
   std::vector<std::string> source_node_names;
   bool is_immediate = false;
+  bool is_foreground = false;
   bool is_json = false;
   bool checks_health = false;
 
@@ -85,6 +86,10 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
                                   const Options& options, const FileDescriptor& lock);
 
 void start_cluster(const Options& options);
+// Starts the servers, restarts those that die, and stops them at a signal.
+void run_in_foreground(const Options& options);
+void reload_settings(const Options& options);
+void restart_data_nodes(const Options& options);
 void stop_cluster(const Options& options);
 void rebalance_cluster(const Options& options);
 void recover_shards(const Options& options);

@@ -66,9 +66,15 @@ void add_layout_options(CLI::App* command, Options& options) {
 }
 
 void add_commands(CLI::App& application, Options& options) {
-  CLI::App* start =
-      add_cluster_command(application, "start", "Create the cluster if it is absent, and start it",
-                          start_cluster, options);
+  CLI::App* start = add_cluster_command(
+      application, "start", "Create the cluster if it is absent, and start it",
+      [](const Options& given) {
+        given.is_foreground ? run_in_foreground(given) : start_cluster(given);
+      },
+      options);
+  start->add_flag(
+      "--foreground", options.is_foreground,
+      "Keep running: restart a server that dies, reload at SIGHUP, and stop at SIGTERM");
   add_layout_options(start, options);
   start->add_option("--nodes", options.data_node_count, "Number of data nodes (default: 4)")
       ->check(CLI::Range(1, mpp::kMaxNodeCount))
@@ -132,6 +138,16 @@ void add_commands(CLI::App& application, Options& options) {
       add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
   stop->add_flag("--immediate", options.is_immediate, "Exit without a checkpoint");
   stop->add_flag("--force", options.is_forced, "Abort the transactions that delay the stop");
+  CLI::App* reload = add_cluster_command(
+      application, "reload", "Change settings while the servers run", reload_settings, options);
+  reload->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+  reload->get_option("--config")->needs(reload->get_option("--host"));
+  reload->remove_option(reload->get_option("--node"));
+  CLI::App* restart = add_cluster_command(
+      application, "restart", "Restart the data nodes one by one, without failing a transaction",
+      restart_data_nodes, options);
   CLI::App* rebalance =
       add_cluster_command(application, "rebalance", "Wait until the shards are spread evenly",
                           rebalance_cluster, options);
@@ -175,8 +191,8 @@ void add_commands(CLI::App& application, Options& options) {
     command->add_flag("--force", options.is_forced,
                       "Go on without the votes of most data nodes; the partner must stay down");
   }
-  for (CLI::App* command :
-       {start, restore, stop, rebalance, resize, recover, promote, detach, attach}) {
+  for (CLI::App* command : {start, restore, stop, reload, restart, rebalance, resize, recover,
+                            promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))
         ->capture_default_str();

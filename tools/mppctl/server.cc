@@ -74,6 +74,10 @@ ServerStatus Server::get_status() const {
   return {pid, state.starts_with("stopping") ? "stopping" : "starting"};
 }
 
+bool Server::has_crashed() const {
+  return !get_status().pid && fs::exists(data_directory_ / kLockFileName);
+}
+
 void Server::clean_up_after_crash(Clock::time_point deadline) const {
   kill_processes(kServerProgramName, data_directory_, deadline);
   // The server would refuse to start if the pid is an unreaped process or has been reused. Its

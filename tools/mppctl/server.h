@@ -43,6 +43,8 @@ class Server {
   [[nodiscard]] const fs::path& get_log_path() const { return log_path_; }
   [[nodiscard]] bool has_data_directory() const;
   [[nodiscard]] ServerStatus get_status() const;
+  // Whether the postmaster has died without removing its lock file.
+  [[nodiscard]] bool has_crashed() const;
 
   // Kills the processes that outlived a killed postmaster, and removes its lock file. Also kills a
   // postmaster that a killed mppctl has started, and that has no lock file yet.

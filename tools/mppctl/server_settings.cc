@@ -185,8 +185,13 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
 }
 
 std::string format_settings(const Settings& settings) {
-  std::string text = fmt::format("{}\n{} {} {}\n", kSettingsHeader, kVersionRangePrefix,
-                                 mpp::kSupportedVersions.min, mpp::kSupportedVersions.max);
+  return fmt::format("{}\n{} {} {}\n{}", kSettingsHeader, kVersionRangePrefix,
+                     mpp::kSupportedVersions.min, mpp::kSupportedVersions.max,
+                     format_setting_lines(settings));
+}
+
+std::string format_setting_lines(const Settings& settings) {
+  std::string text;
   for (const auto& [name, value] : settings) {
     text += fmt::format("{} = '{}'\n", name,
                         absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}, {"\n", "\\n"}}));

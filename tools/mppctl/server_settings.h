@@ -25,5 +25,7 @@ void check_memory_share(const ClusterConfig& config, const NodeConfig& node);
 
 // Returns the settings in the syntax of postgresql.conf.
 std::string format_settings(const Settings& settings);
+// The same without the header of a file.
+std::string format_setting_lines(const Settings& settings);
 
 }  // namespace mppctl

@@ -325,7 +325,9 @@ void start_servers(const Options& options, bool may_repeat) {
                      describe_local_servers(config, stored->get_data_node_count());
   if (stored && needs_restart && options.node_names.empty() &&
       std::ranges::any_of(local_servers, is_started)) {
-    throw_error("the cluster is running with other ports or settings; stop it first");
+    throw_error(
+        "the cluster is running with other ports or settings; stop it first, or use \"mppctl "
+        "reload\"");
   }
   for (const Server& server : stopped_servers) server.clean_up_after_crash(context.deadline);
   for (const Server& server : stopped_servers) server.check_ports();
