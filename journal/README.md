@@ -14,6 +14,8 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Running the servers from anywhere, as an unprivileged user](runtime-and-mppctl.md)
 - [Connections and flow control](node-connections.md)
 - [Online backup](backup.md)
+- [Backups in an object store, and continuous archiving](continuous-archive.md)
+- [Object storage, and files as a lake has them](object-storage.md)
 - [Restoring a dump of plain PostgreSQL](restoring-dumps.md)
 - [Recovery on a full disk](full-disk-recovery.md)
 - [Logical replication](logical-replication.md)

@@ -14,7 +14,7 @@ def export_query(connection, path, query, options=""):
 @pytest.mark.parametrize("method", ["mpp", "heap"])
 def test_computed_numbers_are_decimals(connection, directory, method):
     connection.execute(
-        f"""CREATE TABLE t USING {method} AS SELECT id::bigint, (id * -1.01)::numeric(14,2) AS charge,
+        f"""CREATE TABLE t USING {method} AS SELECT id::bigint, (id * -1.01)::numeric(14,2) charge,
             0.075::numeric(4,3) AS rate, id / 3.0 AS plain FROM generate_series(1, 1000) id;
         CREATE VIEW totals AS SELECT id % 2 AS odd, sum(charge) AS total FROM t GROUP BY 1"""
     )

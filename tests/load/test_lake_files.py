@@ -19,10 +19,12 @@ def test_parquet_from_client_and_program(cluster, connection, directory, row_cou
     with connection.cursor().copy("COPY t FROM STDIN (FORMAT parquet)") as copy:
         copy.write(path.read_bytes())
     connection.execute(f"COPY t FROM PROGRAM 'cat {path}' (FORMAT parquet)")
+    command = f"cat {path} # {{part_index}}"
+    connection.execute(f"COPY t FROM PROGRAM '{command}' (FORMAT parquet, ON_NODES, PARTS 2)")
     (schema,) = connection.execute("SELECT current_schema").fetchone()
     cluster.run_psql(f"\\copy {schema}.t FROM '{path}' (FORMAT parquet)")
     query = "SELECT count(*), count(DISTINCT id) FROM t WHERE note = E'\\\\.\\n' || id"
-    assert connection.execute(query).fetchone() == (3 * row_count, row_count)
+    assert connection.execute(query).fetchone() == (5 * row_count, row_count)
 
 
 def test_failures_of_a_parquet_stream(connection, directory):

@@ -58,8 +58,9 @@ def test_round_trip(connection, object_store, prefix, suffix, options, row_count
     assert len(object_store.list_objects(f"{prefix}/parts")) == 3
     connection.execute(f"COPY target FROM '{url}' ({options}, ON_NODES)")
     check_and_empty_target(connection)
-    connection.execute(f"COPY target FROM '{prefix}/parts/*' ({options})")
-    check_and_empty_target(connection)
+    for choice in ("true", "false"):
+        connection.execute(f"COPY target FROM '{prefix}/parts/*' ({options}, ON_NODES {choice})")
+        check_and_empty_target(connection)
     with pytest.raises(psycopg.Error, match="already exists"):
         connection.execute(f"COPY source TO '{url}' ({options}, ON_NODES)")
 
@@ -85,6 +86,23 @@ def test_failed_export_publishes_nothing(connection, object_store, prefix, node_
         connection.execute(f"COPY ({query}) TO '{prefix}/{name}' (FORMAT csv{node_option})")
     connection.execute(f"COPY target TO '{prefix}/empty'")
     assert object_store.list_objects(prefix) == {f"{prefix}/f": 8, f"{prefix}/empty": 0}
+
+
+def test_nodes_read_many_objects(connection, object_store, prefix):
+    connection.execute("CREATE TABLE t (id int)")
+    for number in range(20):
+        object_store.write_object(f"{prefix}/{number}", b"id\n%d\n" % number)
+    statement = f"COPY t FROM '{prefix}/*' (FORMAT csv, HEADER"
+    connection.execute(f"{statement})")
+    assert sorted(connection.execute("TABLE t")) == [(number,) for number in range(20)]
+    object_store.write_object(f"{prefix}/7", b"id\n7\nx\n")
+    with pytest.raises(psycopg.Error, match=f'(?s)line 3.*"{prefix}/7" on data node'):
+        connection.execute(f"{statement})")
+    connection.execute(f"{statement}, ON_ERROR ignore, REJECT_TABLE rejects)")
+    assert connection.execute("SELECT file, line FROM rejects").fetchall() == [(f"{prefix}/7", 3)]
+    object_store.write_object(f"{prefix}/7", b"other\n7\n")
+    with pytest.raises(psycopg.Error, match="header .* differs"):
+        connection.execute(f"{statement})")
 
 
 def test_listing_has_several_pages(connection, object_store, prefix):
@@ -121,8 +139,17 @@ def test_failed_requests_are_repeated(connection, prefix, store_proxy, use_store
     [("HEAD", 1, b"2\n"), ("GET", 2, b"2\n" * 5_000_000), ("GET", 2, b"2\n")],
     ids=["after_listing", "same_size", "shorter"],
 )
+@pytest.mark.parametrize("on_nodes", [False, True])
 def test_object_that_changes_is_an_error(
-    connection, object_store, prefix, store_proxy, use_store, method, request_number, new_content
+    connection,
+    object_store,
+    prefix,
+    store_proxy,
+    use_store,
+    method,
+    request_number,
+    new_content,
+    on_nodes,
 ):
     connection.execute("CREATE TABLE t (id int)")
     object_store.write_object(f"{prefix}/f", b"1\n" * 5_000_000)
@@ -137,7 +164,7 @@ def test_object_that_changes_is_an_error(
 
     store_proxy.choose_fault = replace_object
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has changed"):
-        connection.execute(f"COPY t FROM '{prefix}/*'")
+        connection.execute(f"COPY t FROM '{prefix}/*' (ON_NODES {on_nodes})")
     assert connection.execute("SELECT count(*) FROM t").fetchone() == (0,)
 
 

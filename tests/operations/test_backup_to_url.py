@@ -39,7 +39,7 @@ def url(object_store, monkeypatch):
 def replace_notes(cluster):
     cluster.execute(
         """DROP TABLE IF EXISTS notes;
-        CREATE TABLE notes AS SELECT gen_random_uuid()::text AS note FROM generate_series(1, 100000)"""
+        CREATE TABLE notes AS SELECT gen_random_uuid()::text note FROM generate_series(1, 99999)"""
     )
     cluster.execute("VACUUM notes")
 

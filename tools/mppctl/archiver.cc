@@ -28,6 +28,8 @@ constexpr char kAccessFileName[] = "access";
 constexpr char kErrorFileName[] = "error";
 constexpr char kProgramName[] = "mppctl";
 constexpr auto kPollInterval = 200ms;
+// A server may be restarted without `start`, which would start a new archiver.
+constexpr auto kExitDelay = 10s;
 constexpr auto kRetryDelay = 5s;
 constexpr auto kExpiryInterval = 1h;
 constexpr int kMaxLagSeconds = 60;
@@ -65,10 +67,11 @@ class Archiver {
 
   // Returns when this machine has neither a coordinator nor a standby to work for.
   void run() {
-    for (;; std::this_thread::sleep_for(kPollInterval)) {
+    for (auto exit_time = Clock::now() + kExitDelay;; std::this_thread::sleep_for(kPollInterval)) {
       if (!fs::exists(directory_ / kConfigFileName)) return;
       const ClusterConfig stored = read_config(directory_ / kConfigFileName);
-      if (stored.archive.url.empty() || !has_started_coordinator(stored, directory_)) return;
+      if (has_started_coordinator(stored, directory_)) exit_time = Clock::now() + kExitDelay;
+      if (stored.archive.url.empty() || Clock::now() > exit_time) return;
       if (!find_local_coordinator(stored, directory_)) {
         fs::remove(directory_ / kDirectoryName / kErrorFileName);
       } else if (Clock::now() >= next_point_time_) {

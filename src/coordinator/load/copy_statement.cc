@@ -13,8 +13,8 @@
 #include "coordinator/load/encoded_output.h"
 #include "coordinator/load/file_input.h"
 #include "coordinator/load/parallel_copy.h"
-#include "coordinator/load/program_outputs.h"
 #include "coordinator/load/parquet_pushdown.h"
+#include "coordinator/load/program_outputs.h"
 #include "coordinator/load/row_reader.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/load/spooled_input.h"
@@ -371,6 +371,8 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, const NodeOptio
       if (source.encoding.compression == Compression::kBzip2)
         require_lake_version("bzip2 with ON_NODES");
     }
+    if (reads_on_nodes && statement.is_program && file_options.format == FileFormat::kParquet)
+      require_lake_version("Parquet from a program with ON_NODES");
     set_store_access(sources, access);
     lock_source_files(sources, ShareLock);
     const CopyFormat format = describe_input_format(state, file_options);

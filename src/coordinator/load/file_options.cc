@@ -145,10 +145,6 @@ FileOptions extract_file_options(CopyStmt& statement, bool is_on_nodes) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("COMPRESSION requires a file on the server"));
   }
-  if (is_parquet && statement.is_from && statement.is_program && is_on_nodes) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("COPY FROM PROGRAM with FORMAT parquet does not support ON_NODES"));
-  }
   if (is_parquet && statement.is_from && compression != nullptr) {
     ereport(ERROR, errcode(ERRCODE_SYNTAX_ERROR),
             errmsg("COPY FROM cannot specify option \"compression\" with FORMAT parquet"));

@@ -67,17 +67,7 @@ NodeInputs choose_object_parts(const InputFiles& objects, std::optional<bool> is
                               ? files.size() >= kMinSmallObjectCount
                               : max_byte_count * get_node_count() <= 2 * objects.get_byte_count());
   if (!is_on_nodes.value_or(is_faster)) return {};
-  if (files.size() > kMaxPartCount) {
-    throw_error(sqlstate::kProgramLimitExceeded, "the glob matches more than {} objects",
-                kMaxPartCount);
-  }
-  NodeInputs inputs{.are_parts = true, .needs_equal_headers = true};
-  for (const InputFile& file : files) {
-    inputs.sources.push_back({.text = file.path,
-                              .source_count = static_cast<uint32_t>(files.size()),
-                              .listed_file = file});
-  }
-  return inputs;
+  return list_object_parts(files);
 }
 
 }  // namespace mpp

@@ -1,5 +1,7 @@
 #include "coordinator/load/numeric_scale.h"
 
+#include <algorithm>
+
 #include "postgres/error_boundary.h"
 
 extern "C" {

@@ -17,6 +17,7 @@ extern "C" {
 #include "parser/scansup.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 }
 
 namespace mpp {
@@ -91,8 +92,7 @@ List* define_columns(const char* pattern) {
   });
 }
 
-// What the first analysis of a statement has found. It is the state of the outermost ParseState's
-// column hook, which only this file's functions use.
+// What the first analysis of a statement has found.
 struct FirstPass {
   // ColumnDefs of all calls.
   List* columns;
@@ -110,7 +110,11 @@ ParseState* get_root_state(ParseState* state) {
   return state->parentParseState != nullptr ? get_root_state(state->parentParseState) : state;
 }
 
+Node* resolve_placeholder(ParseState* state, ColumnRef* reference, Node* variable);
+
 FirstPass* find_first_pass(ParseState* state) {
+  // Another ParseState may have the address of one whose analysis has ended without the hook.
+  if (get_root_state(state)->p_post_columnref_hook != resolve_placeholder) return nullptr;
   foreach_ptr(FirstPass, pass, first_passes) {
     if (pass->root_state == get_root_state(state)) return pass;
   }

@@ -28,11 +28,11 @@ namespace mpp {
 namespace {
 
 constexpr std::string_view kNodeCountPlaceholder = "{node_count}";
+constexpr int kMaxPartCount = 1'000'000;
 constexpr std::string_view kExportIdPlaceholder = "{export_id}";
 constexpr std::string_view kPartIndexPlaceholder = "{part_index}";
 constexpr std::string_view kPartCountPlaceholder = "{part_count}";
 // The session keeps about 300 bytes for each part.
-constexpr int kMaxPartCount = 1'000'000;
 
 void check_source_node(NodeIndex node_index) {
   try {
@@ -151,6 +151,21 @@ NodeInputs list_import_parts(std::string_view text, bool is_program, int part_co
         {.text = absl::StrReplaceAll(pattern, {{kPartIndexPlaceholder, std::to_string(index)}}),
          .is_program = is_program,
          .source_count = static_cast<uint32_t>(part_count)});
+  }
+  return inputs;
+}
+
+NodeInputs list_object_parts(std::span<const InputFile> objects) {
+  if (objects.size() > kMaxPartCount)
+    throw_error(sqlstate::kProgramLimitExceeded, "the glob matches more than {} objects",
+                kMaxPartCount);
+  get_shard_map();
+  wait_for_short_partitions();
+  NodeInputs inputs{.are_parts = true, .needs_equal_headers = true};
+  for (const InputFile& object : objects) {
+    inputs.sources.push_back({.text = object.path,
+                              .source_count = static_cast<uint32_t>(objects.size()),
+                              .listed_file = object});
   }
   return inputs;
 }

@@ -34,6 +34,9 @@ struct NodeInputs {
 // Returns the inputs for the option PARTS, with the placeholders in `text` replaced. Throws Error.
 NodeInputs list_import_parts(std::string_view text, bool is_program, int part_count);
 
+// Returns a part for each object. Throws Error.
+NodeInputs list_object_parts(std::span<const InputFile> objects);
+
 // These return one source for each node of the current layout, with the placeholders in `text`
 // replaced. They throw Error if a node that is not drained is down.
 //

@@ -83,7 +83,7 @@ class ChunkSource final : public Source {
         node_index_(slice.query.environment.node_index),
         inputs_(scan_, node_index_,
                 scan_.sources.empty() ? open_chunk_stream(slice, node) : nullptr, budget_,
-                evaluation_.max_value_bytes, slice.wake) {
+                slice.query.spill_directory, evaluation_.max_value_bytes, slice.wake) {
     if (!scan_.default_columns.empty()) defaults_.emplace(slice, node);
   }
 

@@ -24,10 +24,11 @@ class ExternalInput final : public InputStream {
 }  // namespace
 
 NodeInput::NodeInput(const CopyScanOperator& scan, CopySource source, MemoryBudget& budget,
-                     size_t max_field_bytes, WakeCallback wake)
+                     SpillDirectory spill_directory, size_t max_field_bytes, WakeCallback wake)
     : scan_(scan),
       source_(std::move(source)),
       budget_(budget),
+      spill_directory_(std::move(spill_directory)),
       max_field_bytes_(max_field_bytes),
       wake_(std::move(wake)) {
   thread_ = start_thread("mpp-copy-input", [this] {
@@ -59,8 +60,16 @@ void NodeInput::read_input() {
   ExternalStream stream(source_, is_stopped_);
   const uint64_t export_id = stream.open_input();
   if (scan_.format.file_format == FileFormat::kParquet) {
-    ParquetChunker chunker(stream.release_reader(), source_.text, scan_.format.target_columns,
-                           budget_, max_field_bytes_);
+    std::unique_ptr<FileReader> file;
+    if (source_.is_program) {
+      ExternalInput output(stream);
+      file = spool_stream(output, spill_directory_);
+      stream.finish_input();
+    } else {
+      file = stream.release_reader();
+    }
+    ParquetChunker chunker(std::move(file), source_.text, scan_.format.target_columns, budget_,
+                           max_field_bytes_);
     return queue_chunks(export_id, [&] {
       return chunker.read_chunk(accepts_row_groups(scan_), scan_.chunk_bytes);
     });

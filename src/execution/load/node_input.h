@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/mutex.h"
+#include "common/spill_directory.h"
 #include "execution/load/copy_lines.h"
 #include "execution/memory_budget.h"
 #include "execution/plan.h"
@@ -20,7 +21,7 @@ class NodeInput {
  public:
   // `wake` is called when receive_chunk() may have a new result.
   NodeInput(const CopyScanOperator& scan, CopySource source, MemoryBudget& budget,
-            size_t max_field_bytes, WakeCallback wake);
+            SpillDirectory spill_directory, size_t max_field_bytes, WakeCallback wake);
   ~NodeInput();
 
   // Throws Error if the input cannot be read or the program fails.
@@ -34,6 +35,7 @@ class NodeInput {
   const CopyScanOperator& scan_;
   const CopySource source_;
   MemoryBudget& budget_;
+  const SpillDirectory spill_directory_;
   const size_t max_field_bytes_;
   const WakeCallback wake_;
   Mutex mutex_;

@@ -7,10 +7,11 @@ namespace mpp {
 
 ScanInputs::ScanInputs(const CopyScanOperator& scan, NodeIndex node_index,
                        std::unique_ptr<StreamReceiver> session_stream, MemoryBudget& budget,
-                       size_t max_field_bytes, WakeCallback wake)
+                       SpillDirectory spill_directory, size_t max_field_bytes, WakeCallback wake)
     : scan_(scan),
       session_stream_(std::move(session_stream)),
       budget_(budget),
+      spill_directory_(std::move(spill_directory)),
       max_field_bytes_(max_field_bytes),
       wake_(std::move(wake)) {
   if (session_stream_) return;
@@ -20,7 +21,8 @@ ScanInputs::ScanInputs(const CopyScanOperator& scan, NodeIndex node_index,
 }
 
 void ScanInputs::open_input(uint32_t index, CopySource source) {
-  inputs_.try_emplace(index, scan_, std::move(source), budget_, max_field_bytes_, wake_);
+  inputs_.try_emplace(index, scan_, std::move(source), budget_, spill_directory_, max_field_bytes_,
+                      wake_);
 }
 
 bool ScanInputs::open_assigned_parts() {

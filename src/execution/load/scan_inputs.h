@@ -21,7 +21,7 @@ class ScanInputs {
   // `session_stream` is null if `scan` has sources. See NodeInput for the other parameters.
   ScanInputs(const CopyScanOperator& scan, NodeIndex node_index,
              std::unique_ptr<StreamReceiver> session_stream, MemoryBudget& budget,
-             size_t max_field_bytes, WakeCallback wake);
+             SpillDirectory spill_directory, size_t max_field_bytes, WakeCallback wake);
 
   // Throws Error if an input cannot be read.
   ReceiveResult receive_chunk(CopyChunk& chunk, ChunkOrigin& origin);
@@ -34,6 +34,7 @@ class ScanInputs {
   const CopyScanOperator& scan_;
   const std::unique_ptr<StreamReceiver> session_stream_;
   MemoryBudget& budget_;
+  const SpillDirectory spill_directory_;
   const size_t max_field_bytes_;
   const WakeCallback wake_;
   Mutex mutex_;

@@ -1,0 +1,31 @@
+# Backups in an object store, and continuous archiving
+
+A lost site lost everything since the nightly backup, and `backup --to s3://...` wrote a local directory. The goal was to lose at most 60 s.
+
+## What a restore point is
+
+| Option | Outcome |
+|---|---|
+| Archive the WAL of every server, and recover all to one point | Not built. The data nodes run with `wal_level = minimal`, their segments are not in the WAL, and a resize or a lost node would break the chain |
+| Repeat the existing backup, and store only what has changed | Chosen. It has the existing proof of consistency, and each point restores by itself |
+
+Segments are immutable, so the last point's index tells which ones are stored. The coordinator's files and the nodes' records change
+in place. They are cut at boundaries that depend on their content, and only new chunks are uploaded.
+
+The price is that each point reads the coordinator's directory and all records. That is small unless the coordinator has large heap tables.
+
+## Expiry without a lock
+
+With objects named only by their content, a backup could find an object present just before the expiry removes it. A lock would need
+conditional writes, which Arrow does not send, and would stop the archive during each expiry. Instead an object's name begins with its
+upload, and a point may refer only to its own objects and to those of the newest point. `tools/mppctl/README.md` has the argument.
+It was reasoned and tested with held and killed commands, but not model-checked.
+
+Arrow recreates a directory marker after each deletion, so all objects are in one directory.
+
+## Who archives
+
+A background worker would need the cluster's description, which the servers' user may be unable to read. `mppctl start` therefore runs
+an archiver beside the coordinator and beside its standby, and the one whose server is the coordinator works.
+
+MEASURE_BACKUP
