@@ -27,5 +27,3 @@ Arrow recreates a directory marker after each deletion, so all objects are in on
 
 A background worker would need the cluster's description, which the servers' user may be unable to read. `mppctl start` therefore runs
 an archiver beside the coordinator and beside its standby, and the one whose server is the coordinator works.
-
-MEASURE_BACKUP

@@ -29,8 +29,6 @@ A wrong guess in the tests' proxy: that uploads have a `Content-Length`. The SDK
 One node parses each part, while the session spreads each object over all nodes. The nodes therefore take whole objects only if
 the largest is at most twice a node's share. One large Parquet object still passes the coordinator; parts of row groups would avoid that.
 
-MEASURE_LOAD
-
 ## Columns for `read_parquet`
 
 PostgreSQL has no hook between parsing and name resolution, and a function that returns `record` needs a column list.

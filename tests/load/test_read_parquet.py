@@ -47,7 +47,7 @@ def test_queries_equal_those_of_a_table(connection, files):
         "SELECT count(*), count(fee) FROM {}",
         "SELECT fee FROM {}",
         "SELECT day, sum(amount) FROM {} WHERE name > 'n01' GROUP BY day ORDER BY day",
-        "SELECT f.name, f FROM {} f JOIN ids ON ids.id = f.id",
+        "SELECT f.name, f::text FROM {} f JOIN ids ON ids.id = f.id",
         "SELECT id FROM ids WHERE id IN (SELECT fee FROM {})",
         "WITH c AS (SELECT * FROM {}) SELECT max(at) FROM c",
         "SELECT a.id FROM {0} a LEFT JOIN {0} b ON a.id = b.fee WHERE b.id IS NULL",

@@ -16,11 +16,12 @@ def test_reload_applies_valid_settings_only(start_cluster):
     reload = ("reload", "--dir", cluster.directory, "--set", "work_mem=7MB")
     for setting, message in [
         ("max_connections=77", "needs a restart"),
-        ("mpp.copy_chunk_size=large", "invalid"),
-        ("mpp.absent=1", "unknown"),
-        ("absent=1", "unknown"),
+        ("mpp.copy_chunk_size=large", "is unknown, or its value is invalid"),
+        ("mpp.absent=1", "is unknown"),
+        ("absent=1", "is unknown"),
     ]:
-        assert message in get_mppctl_error(*reload, "--set", setting)
+        error = get_mppctl_error(*reload, "--set", setting)
+        assert f'setting "{setting.partition("=")[0]}" {message}' in error
     for node in cluster.nodes:
         query = "SELECT FROM pg_file_settings WHERE name = 'work_mem' AND setting = '7MB'"
         assert not cluster.execute(query, node)

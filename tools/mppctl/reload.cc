@@ -24,7 +24,7 @@ constexpr char kProblemQuery[] = R"(
     FROM json_array_elements_text($1::text::json) AS changed
     LEFT JOIN pg_settings AS settings ON lower(settings.name) = changed
     LEFT JOIN pg_file_settings AS files ON lower(files.name) = changed
-    WHERE context = 'postmaster' OR error IS NOT NULL OR sourcefile LIKE '%/postgresql.auto.conf'
+    WHERE context = 'postmaster' OR error IS NOT NULL OR files.sourcefile LIKE '%/postgresql.auto.conf'
        OR (settings.name IS NULL AND files.name IS NOT NULL AND changed LIKE 'mpp.%'
            AND current_setting('mpp.role') = 'coordinator'))";
 

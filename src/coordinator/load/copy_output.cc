@@ -173,7 +173,8 @@ CopyToState begin_query_copy(const ExportRequest& request, copy_data_dest_cb cal
   const Oid table_oid = copied_table_oid;
   CopyToState state = call_postgres([&] {
     RawStmt* query = makeNode(RawStmt);
-    query->stmt = statement.query;
+    // The analysis modifies the tree, which OutputColumns may analyze too.
+    query->stmt = static_cast<Node*>(copyObjectImpl(statement.query));
     query->stmt_location = request.statement_location;
     return BeginCopyTo(request.parse_state, nullptr, query, InvalidOid,
                        callback != nullptr ? nullptr : statement.filename,
