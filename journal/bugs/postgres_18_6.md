@@ -12,4 +12,4 @@ The other fixes of 18.7 are not imitated.
 18.7 also refuses `ALTER TABLE ... TYPE` while a view depends on the table's row type, as one with `mpp.get_changes(NULL::t, ...)` did. Such a view now depends
 on the table instead, unless it stores a row of that type.
 
-**Tests:** `test_range_pruning.py`, `test_merge_rechecks.py`, `test_upsert_hidden_rows.py` and `test_change_view_dependencies.py`. Each fails on 0.3.1.
+**Tests:** `test_range_pruning.py`, `test_merge_rechecks.py`, `test_upsert_hidden_rows.py` and `test_change_view_dependencies.py`. Each fails on 0.3.1. They also pass on a server built from the source of 18.7.

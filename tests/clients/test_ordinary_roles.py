@@ -206,13 +206,14 @@ def test_only_reporting_functions_are_callable(analyst):
         " AND has_function_privilege(oid, 'EXECUTE') AND proname !~ '^get_|^pg_.*_size$'"
         " AND prokind <> 'a'"
     )
-    # advise_views changes nothing. The others check the caller's privileges on their argument.
+    # Each either changes nothing, or checks the caller's privileges on its argument.
     assert {name for (name,) in functions} == {
         "advance_view",
         "advise_views",
         "check_ctid_bound",
         "clone_table",
         "fold_view",
+        "refuse_hidden_row",
     }
 
 
