@@ -96,6 +96,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Range aggregation over sorted runs](range-aggregation.md)
 - [string_agg and array_agg on the data nodes](list-aggregates.md)
 - [Text, uuid and sparse keys](wide-keys.md)
+- [Groupings with millions of groups](large-groupings.md)
 - [Sort and window](sort-and-window.md)
 - [Dictionaries that buffered batches keep alive](buffered-dictionaries.md)
 - [The CPU cost of a report on a data node](execution-cost.md)

@@ -246,6 +246,32 @@ class PhysicalPlanner {
     return renames;
   }
 
+  // The binder merges equal rows below percentiles. A selection is so cheap that this pays only if
+  // most rows disappear, or the table stays in the cache. Otherwise `grouping` reads the rows.
+  void remove_costly_merging(AggregateOperator& grouping, PlanNode& input) const {
+    constexpr double kMaxRemainingFraction = 0.1;
+    constexpr double kCachedGroupCount = 20'000;
+    const auto* partial = get_operator<AggregateOperator>(input);
+    if (partial == nullptr || !partial->is_partial ||
+        input.estimated_row_count <=
+            std::max(kCachedGroupCount * input_.node_count,
+                     kMaxRemainingFraction * input.children[0].estimated_row_count)) {
+      return;
+    }
+    std::vector<Aggregate> aggregates;
+    for (Aggregate aggregate : grouping.aggregates) {
+      const auto source = std::ranges::find(
+          partial->aggregates, aggregate.is_holistic() ? aggregate.weight : aggregate.argument,
+          &Aggregate::column_id);
+      if (source == partial->aggregates.end() || aggregate.filter) return;
+      aggregate.weight.reset();
+      aggregates.push_back(aggregate.is_holistic() ? aggregate : *source);
+      aggregates.back().column_id = aggregate.column_id;
+    }
+    grouping.aggregates = std::move(aggregates);
+    input = PlanNode(std::move(input.children[0]));
+  }
+
   Subplan plan_operator(AggregateOperator& grouping, PlanNode& node, Requirement requirement) {
     if (ProjectOperator derived = remove_derived_keys(grouping, node);
         !derived.expressions.empty()) {
@@ -254,6 +280,7 @@ class PhysicalPlanner {
       return subplan;
     }
     Subplan subplan = plan_node(std::move(node.children[0]), {.grouping_keys = grouping.keys});
+    if (is_holistic(grouping)) remove_costly_merging(grouping, subplan.node);
     const double row_count = subplan.get_row_count();
     const double group_count = estimator_.estimate_group_count(grouping.keys, row_count);
     const double row_bytes = estimator_.estimate_row_bytes(node.output_columns);

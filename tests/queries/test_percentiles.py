@@ -55,6 +55,21 @@ def test_random_percentiles(oracle, setting):
         oracle.assert_same_result(query)
 
 
+def test_only_values_that_repeat_often_are_merged(oracle):
+    oracle.execute("""
+        CREATE TABLE facts AS
+        SELECT i, i % 9 AS kind, nullif(i % 50, 0) AS common, nullif(i / 2, 7) AS rare
+        FROM generate_series(1, 200000) i;
+        ANALYZE facts""")
+    for column in ["common", "rare"]:
+        query = f"""
+            SELECT kind, percentile_cont(0.3) WITHIN GROUP (ORDER BY {column}), count(*), min(i),
+                   sum(i) FILTER (WHERE i % 2 = 0), count(i) FILTER (WHERE i < 0)
+            FROM facts GROUP BY kind"""
+        assert ("Partial Aggregate" in get_plan(oracle.mpp, query)) == (column == "common")
+        oracle.assert_same_result(query)
+
+
 def test_percentiles_in_joins_and_subqueries(oracle):
     oracle.execute("""
         CREATE TABLE owners AS SELECT i AS id, 'owner ' || i AS name

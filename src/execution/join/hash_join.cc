@@ -273,6 +273,7 @@ class HashJoin final : public PhysicalOperator {
          (join.kind == JoinKind::kInner && index.is_unique() && !layout_.build.is_payload.front()));
     const bool are_filters_optional = !is_replaced_by_filter_ && !table_->has_payload_arrays();
     for (size_t key_index = 0; key_index < join.left_keys.size(); ++key_index) {
+      if (are_filters_optional && would_only_prevent_caching(join.left_keys[key_index])) continue;
       if (std::shared_ptr<const KeyFilter> filter = table_->get_filter(key_index)) {
         probe_filters_.push_back(
             {join.left_keys[key_index], std::move(filter), are_filters_optional});
@@ -284,6 +285,27 @@ class HashJoin final : public PhysicalOperator {
     }
     probe_input_.open({is_replaced_by_filter_ ? layout_.output_columns : layout_.probe_columns,
                        std::move(probe_filters_)});
+  }
+
+  // Returns whether the filter of a whole table, which is expected to remove no row, would go to
+  // the build side of another join. That join could then not use its cached table.
+  [[nodiscard]] bool would_only_prevent_caching(ColumnId probe_key) const {
+    constexpr double kMinMatchedFraction = 0.95;
+    const PlanNode& probe = context_.node.children[0];
+    const auto* build_scan = std::get_if<ScanOperator>(&context_.node.children[1].operation);
+    if (build_scan == nullptr || !build_scan->filters.empty() || is_build_filtered_ ||
+        context_.node.estimated_row_count < kMinMatchedFraction * probe.estimated_row_count ||
+        std::get<JoinOperator>(context_.node.operation).kind != JoinKind::kInner ||
+        !table_->get_index(JoinTable::kKeys).is_unique()) {
+      return false;
+    }
+    const PlanNode* driver = &probe;
+    for (; !driver->children.empty(); driver = &driver->children[0]) {
+      if (std::holds_alternative<AppendOperator>(driver->operation)) return false;
+    }
+    return visit_filter_targets(probe, probe_key, [&](const PlanNode& target, ColumnId /*key*/) {
+      return &target != driver && std::holds_alternative<ScanOperator>(target.operation);
+    });
   }
 
   void set_remote_filter_keys() const {

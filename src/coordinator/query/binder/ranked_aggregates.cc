@@ -292,24 +292,21 @@ class RankedAggregation {
 
 bool is_mode(const RankedCall& call) { return call.aggregate->aggfnoid == F_MODE; }
 
-// Floats rarely repeat. Amounts repeat too little to pay for merging them before a selection.
-bool may_have_repeated_values(const QueryPlan& plan, bool selects_percentiles,
-                              const RankedCall& call) {
-  const TypeId type_id = plan.column_types[call.value_column].id;
-  return is_mode(call) ||
-         !(is_float(type_id) || (selects_percentiles && type_id == TypeId::kNumeric));
+// Floats rarely repeat. percentile_cont() ranks exact numbers before it converts them to floats.
+bool may_have_repeated_values(const QueryPlan& plan, const RankedCall& call) {
+  return is_mode(call) || !is_float(plan.column_types[call.value_column].id);
 }
 
 // The partial states of moments and lists are wider than their arguments. Moments are merged only
 // for modes, which are asked of values that repeat.
 bool is_merging_useful(const QueryPlan& plan, const AggregateOperator& grouping,
-                       std::span<const RankedCall> ranked_calls, bool selects_percentiles) {
+                       std::span<const RankedCall> ranked_calls) {
   const AggregateFunction widest_function = std::ranges::all_of(ranked_calls, is_mode)
                                                 ? AggregateFunction::kMoments
                                                 : AggregateFunction::kAnyValue;
   return !ranked_calls.empty() &&
-         std::ranges::all_of(ranked_calls, std::bind_front(may_have_repeated_values,
-                                                           std::cref(plan), selects_percentiles)) &&
+         std::ranges::all_of(ranked_calls,
+                             std::bind_front(may_have_repeated_values, std::cref(plan))) &&
          std::ranges::none_of(grouping.aggregates, [&](const Aggregate& aggregate) {
            return aggregate.is_distinct || aggregate.function > widest_function;
          });
@@ -361,7 +358,7 @@ std::vector<Expression> add_aggregation(QueryPlan& plan, const CallBuilder& call
       !ranked_calls.empty() && can_select_percentiles(plan, grouping, ranked_calls);
   RankedAggregation aggregation(plan, calls, node, grouping, selects_percentiles);
   std::vector<NamedExpression> corrections;
-  if (is_merging_useful(plan, grouping, ranked_calls, selects_percentiles)) {
+  if (is_merging_useful(plan, grouping, ranked_calls)) {
     corrections = aggregation.merge_equal_rows(ranked_calls);
   }
   std::vector<Expression> values;
