@@ -7,7 +7,6 @@
 
 #include "common/hash.h"
 #include "execution/scan/deleted_rows.h"
-#include "execution/scan/write_order.h"
 #include "storage/segment_lookup.h"
 
 namespace mpp {
@@ -66,9 +65,7 @@ ScanState::ScanState(const OperatorContext& context,
       filters(define_filters(scan, join_filters)),
       deletions(difference != nullptr && difference->has_deleted_rows() ? difference : nullptr),
       thresholds(make_thresholds(scan, top_rows)),
-      morsels(sort_segments_for_write(
-                  context.plan, scan,
-                  select_scan_segments(*table, scan, filters, thresholds, deletions != nullptr)),
+      morsels(select_scan_segments(*table, scan, filters, thresholds, deletions != nullptr),
               std::move(background_reads), std::ranges::any_of(top_rows, [](const auto& each) {
                 return each.key.is_descending;
               })) {
