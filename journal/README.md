@@ -47,6 +47,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Writes and commits by shard](shard-writes.md)
 - [The control plane of shards](shard-control.md)
 - [Choosing replicas for reads](replica-reads.md)
+- [Short faults](short-faults.md)
 - [Mirrors and failover](mirrors.md), which shards have replaced
 - [The standby coordinator](standby-coordinator.md)
 - [Automatic promotion, and no stale reads](automatic-succession.md)
@@ -69,6 +70,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Parallel COPY](parallel-copy.md)
 - [Parquet, JSON lines and compressed files](parquet-input.md)
 - [Loads and maintenance on many cores](parallel-maintenance.md)
+- [Loads on slow machines, and their compaction](load-parts.md)
 - [Bulk modifications on the data nodes](bulk-modifications.md)
 - [Writes that fell onto the coordinator](write-cliffs.md)
 
