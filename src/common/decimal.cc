@@ -134,8 +134,21 @@ std::optional<Decimal> parse_decimal(std::string_view text) {
 std::string format_decimal(Decimal decimal) {
   const bool is_negative = decimal.unscaled < 0;
   const auto bits = static_cast<UInt128>(decimal.unscaled);
-  std::string text = fmt::format("{}{:0{}}", is_negative ? "-" : "", is_negative ? -bits : bits,
-                                 decimal.scale + 1);
+  const UInt128 magnitude = is_negative ? -bits : bits;
+  // The two halves are formatted in 64 bits, which is several times faster.
+  constexpr int kLowDigitCount = 19;
+  const auto high = static_cast<uint64_t>(magnitude / kPowersOfTen[kLowDigitCount]);
+  const fmt::format_int high_digits(high);
+  const fmt::format_int low_digits(
+      static_cast<uint64_t>(magnitude - high * static_cast<UInt128>(kPowersOfTen[kLowDigitCount])));
+  const size_t digit_count = high != 0 ? high_digits.size() + kLowDigitCount : low_digits.size();
+  // The last byte makes room for the point.
+  std::string text(std::max<size_t>(digit_count, decimal.scale + 1) + (is_negative ? 2 : 1), '0');
+  char* const end = &text.back();
+  std::memcpy(end - low_digits.size(), low_digits.data(), low_digits.size());
+  if (high != 0) std::memcpy(end - digit_count, high_digits.data(), high_digits.size());
+  if (is_negative) text[0] = '-';
+  text.pop_back();
   if (decimal.scale > 0) text.insert(text.size() - decimal.scale, 1, '.');
   return text;
 }

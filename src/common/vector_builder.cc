@@ -95,7 +95,8 @@ void VectorBuilder::append_decimal(Int128 unscaled, int scale) {
     return;
   }
   const Int128 limit = get_power_of_ten(kMaxDecimalDigits);
-  if (scale > kMaxDecimalDigits || unscaled >= limit || unscaled <= -limit) {
+  if (vector_.physical_type == PhysicalType::kString || scale > kMaxDecimalDigits ||
+      unscaled >= limit || unscaled <= -limit) {
     append_numeric_text(format_decimal({unscaled, scale}));
   } else if (scale == vector_.scale && vector_.physical_type == PhysicalType::kInt128) {
     push_value(unscaled);

@@ -3,6 +3,26 @@
 namespace mpp {
 namespace {
 
+Expression make_zero(Type type) {
+  if (type.id == TypeId::kNumeric) return make_constant(std::string("0"), kNumericType);
+  return visit_physical_type(get_physical_type(type.id), [&]<typename T>() {
+    using Stored = std::conditional_t<std::is_same_v<T, std::string_view>, std::string, T>;
+    return make_constant(Stored{}, type);
+  });
+}
+
+}  // namespace
+
+std::vector<Expression> make_null_safe_keys(Expression left, Expression right) {
+  const auto replace_null = [](const Expression& value) {
+    return make_coalesce(value, make_zero(value.type));
+  };
+  return {make_comparison(Comparison::kEqual, replace_null(left), replace_null(right)),
+          make_comparison(Comparison::kEqual, make_is_null(std::move(left)),
+                          make_is_null(std::move(right)))};
+}
+namespace {
+
 // By the type of a sum or count.
 constexpr std::pair<TypeId, const char*> kAdditions[] = {{TypeId::kInt64, "int8pl"},
                                                          {TypeId::kNumeric, "numeric_add"},

@@ -24,6 +24,9 @@ Expression make_not(Expression argument);
 Expression make_is_null(Expression argument);
 Expression make_and(std::vector<Expression> conjuncts);
 Expression make_coalesce(Expression first, Expression second);
+// Returns conjuncts for IS NOT DISTINCT FROM that can be hash keys. Precondition: the types are
+// comparable.
+std::vector<Expression> make_null_safe_keys(Expression left, Expression right);
 // `value` is an integer or a numeric.
 Expression make_numeric_cast(Expression value);
 // CASE WHEN `condition` THEN `result` ELSE `otherwise` END; the default is NULL.

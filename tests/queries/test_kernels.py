@@ -144,13 +144,17 @@ EXPRESSIONS = {
         *expand("{}_a::{}", INTEGERS, "int2 int4 int8 float4 float8 numeric text"),
         *expand("i8_a {} {}", "/ %", "7 -1 1000000007"),
         *expand("(i8_a % 9007199254740992) {} {}", "/ %", ["3", "(abs(i2_b::int) + 1)"]),
-        "i4_a::bool",
+        *expand("{}_a {} {}", INTEGERS, "<< >>", "0 1 15"),
+        *["i4_a::bool", "i4_a << 31", "i8_a << 63", "i8_a >> 40"],
         "b_a::int4",
     ],
     "float": [
         *expand("{}_a {} {}_b", "f4 f8", "+ - * /", "f4 f8"),
         *expand("{}(f8_a)", "- abs round ceil floor trunc sign sqrt exp ln log"),
         *expand("{}_a::{}", "f4 f8", "int2 int4 int8 float4 float8 numeric"),
+        *expand("{}(f8_a)", "sin cos tan asin acos atan"),
+        *["atan2(f8_a, f8_b)", "(i4_a::float8 / 7)::numeric", "(i8_a / 1e9::float8)::numeric"],
+        *expand("(i2_a / {0}::float{1})::float{1}::numeric", "2048 3e6", "4 8"),
         *expand("power(f8_a, {})", "f8_b i2_b"),
     ],
     "numeric": [
@@ -189,7 +193,10 @@ EXPRESSIONS = {
         *expand("split_part(s_a, {}, i4_a % 4)", ["s_b", "'a'"]),
         *expand("{}_a::{}", "s c", "varchar(2) char(3) char(8) text"),
         *expand("{}_a::text", "u b ts tz"),
-        "concat(b_a)",
+        *expand("{}(s_a)", "md5 reverse"),
+        *expand("{}(s_a, {}, {})", "lpad rpad", "-1 0 2 30", ["s_b", "'0'"]),
+        *expand("translate(s_a, {})", ["'ab a', 'XY'", "'%_', 'b_?'"]),
+        *["concat(b_a)", "concat_ws(s_a, s_b, i4_a, b_a, c_a, n_a)", "concat_ws('|', s_a, NULL)"],
         *["c_a LIKE '%a '", "s_a || c_b", "replace(s_a, left(s_b, 1), s_b)"],
     ],
     "generic": [
@@ -311,7 +318,7 @@ def test_compared_expressions_have_native_kernels(connection, zone):
         plan = "\n".join(line for (line,) in rows)
         return "MppQuery" in plan and "evaluator[" not in plan and "coordinator[" not in plan
 
-    assert not is_native("md5(s_a)")
+    assert not is_native("initcap(s_a)")
     expressions = itertools.chain(*EXPRESSIONS.values())
     assert [expression for expression in expressions if not is_native(expression)] == []
 

@@ -8,6 +8,7 @@
 #include "coordinator/analysis/builtin_functions.h"
 #include "coordinator/analysis/domain_checks.h"
 #include "coordinator/analysis/random_seed.h"
+#include "coordinator/analysis/unordered_sequences.h"
 #include "coordinator/analysis/zone_names.h"
 
 extern "C" {
@@ -268,6 +269,8 @@ FunctionProperties analyze_function(Oid function_oid) {
 FunctionProperties analyze_node(Node* node) {
   FunctionProperties properties;
   if (IsA(node, Var) || IsA(node, Const) || IsA(node, List)) return properties;
+  if (is_unordered_sequence(node))
+    return {.volatility = Volatility::kVolatile, .is_shippable = false};
   const List* arguments = IsA(node, FuncExpr) ? as<FuncExpr>(node)->args : NIL;
   if (IsA(node, OpExpr)) arguments = as<OpExpr>(node)->args;
   visit_node_functions(node, [&](Oid function_oid) {

@@ -1,10 +1,14 @@
 #include "execution/expression/big_numeric.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/numbers.h>
+#include <fast_float/fast_float.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "execution/expression/kernel.h"
@@ -124,10 +128,100 @@ BigNumeric divide_to_scale(const BigNumeric& dividend, const BigNumeric& divisor
   return {divide_and_round(top, bottom, rounding), scale};
 }
 
+// Text is converted in chunks of this many digits, which fit a word of a BigInteger.
+constexpr size_t kChunkDigitCount = 16;
+
+// Sets `value` to the integer whose digits are its own, and then `digits`.
+void append_digits(std::string_view digits, BigInteger& value) {
+  auto& words = value.backend();
+  while (!digits.empty()) {
+    const size_t count = std::min(digits.size(), kChunkDigitCount);
+    uint64_t carry = 0;
+    size_t index = 0;
+    for (; index + 8 <= count; index += 8)
+      carry = carry * kWordPowersOfTen[8] +
+              fast_float::parse_eight_digits_unrolled(digits.data() + index);
+    for (; index < count; ++index) carry = carry * 10 + (digits[index] - '0');
+    digits.remove_prefix(count);
+    for (auto& word : std::span(words.limbs(), words.size())) {
+      const UInt128 product = UInt128{word} * kWordPowersOfTen[count] + carry;
+      word = static_cast<uint64_t>(product);
+      carry = static_cast<uint64_t>(product >> 64);
+    }
+    if (carry == 0) continue;
+    words.resize(words.size() + 1, words.size() + 1);
+    words.limbs()[words.size() - 1] = carry;
+  }
+}
+
+// Precondition: `value` < 10^8.
+void write_eight_digits(uint64_t value, char* output) {
+  // Each step splits every lane into its quotient and its remainder.
+  uint64_t lanes = value / 10000 | value % 10000 << 32;
+  const uint64_t hundreds = lanes * 10486 >> 20 & 0x7F0000007F;
+  lanes = hundreds | (lanes - 100 * hundreds) << 16;
+  const uint64_t tens = lanes * 103 >> 10 & 0x000F000F000F000F;
+  lanes = (tens | (lanes - 10 * tens) << 8) + 0x3030303030303030;
+  std::memcpy(output, &lanes, sizeof lanes);
+}
+
+using TextBuffer = absl::InlinedVector<char, 160>;
+
+std::string_view format_number(const BigNumeric& number, TextBuffer& buffer) {
+  if (is_nan(number)) return "NaN";
+  if (!number.is_finite()) return number.unscaled < 0 ? "-Infinity" : "Infinity";
+  const auto& backend = number.unscaled.backend();
+  absl::InlinedVector<uint64_t, 8> words(backend.limbs(), backend.limbs() + backend.size());
+  // A word has up to 20 digits. The slack is for the sign, the point and the last chunk.
+  buffer.assign(std::max<size_t>(20 * words.size(), number.scale) + kChunkDigitCount + 3, '0');
+  char* const end = buffer.data() + buffer.size();
+  char* begin = end;
+  while (!words.empty()) {
+    uint64_t remainder = 0;
+    for (uint64_t& word : std::views::reverse(words)) {
+      const auto quotient = static_cast<uint64_t>((UInt128{remainder} << 64 | word) /
+                                                  kWordPowersOfTen[kChunkDigitCount]);
+      remainder = std::exchange(word, quotient) - quotient * kWordPowersOfTen[kChunkDigitCount];
+    }
+    if (words.back() == 0) words.pop_back();
+    begin -= kChunkDigitCount;
+    write_eight_digits(remainder / kWordPowersOfTen[8], begin);
+    write_eight_digits(remainder % kWordPowersOfTen[8], begin + 8);
+  }
+  char* const point = end - number.scale;
+  while (begin < point && *begin == '0') ++begin;
+  begin = std::min(begin, point - 1);
+  // Only the squares of a variance have a scale above kMaxStoredScale.
+  if (point - begin > kMaxIntegerDigitCount || number.scale > 2 * kMaxStoredScale)
+    throw Error(sqlstate::kNumericValueOutOfRange, "value overflows numeric format");
+  if (number.scale > 0) {
+    *std::copy(begin, point, begin - 1) = '.';
+    --begin;
+  }
+  if (number.unscaled < 0) *--begin = '-';
+  return {begin, end};
+}
+
+BigInteger compute_integer_root(const BigInteger& value) {
+  const int bit_count = value == 0 ? 0 : static_cast<int>(msb(value)) + 1;
+  if (bit_count == 0 || bit_count > 192) return sqrt(value);
+  // One step of Newton's method doubles the 52 correct bits, and never ends below the root.
+  const int shift = std::max(bit_count - 127, 0) / 2;
+  const auto estimate =
+      std::sqrt(static_cast<double>(BigInteger(value >> 2 * shift).convert_to<UInt128>()));
+  BigInteger root = static_cast<UInt128>(std::ldexp(estimate, shift));
+  root = (root + value / root) >> 1;
+  while (root * root > value) --root;
+  return root;
+}
+
 }  // namespace
 
 BigInteger get_big_power_of_ten(int exponent) {
   if (exponent <= kMaxDecimalDigits) return get_power_of_ten(exponent);
+  if (exponent <= 2 * kMaxDecimalDigits)
+    return BigInteger(get_power_of_ten(exponent / 2)) *
+           BigInteger(get_power_of_ten(exponent - exponent / 2));
   return pow(BigInteger(10), exponent);
 }
 
@@ -144,39 +238,21 @@ BigNumeric parse_big_numeric(std::string_view text) {
     text = text.substr(0, exponent_position);
   }
   BigNumeric number;
-  constexpr int kChunkDigitCount = 18;
-  int64_t chunk = 0;
-  int chunk_digit_count = 0;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == '.') {
-      exponent -= static_cast<int>(text.size() - index - 1);
-      continue;
-    }
-    chunk = chunk * 10 + (text[index] - '0');
-    if (++chunk_digit_count == kChunkDigitCount) {
-      number.unscaled =
-          scale_up(number.unscaled, std::exchange(chunk_digit_count, 0)) + std::exchange(chunk, 0);
-    }
+  const size_t point_position = std::min(text.find('.'), text.size());
+  append_digits(text.substr(0, point_position), number.unscaled);
+  if (point_position < text.size()) {
+    append_digits(text.substr(point_position + 1), number.unscaled);
+    exponent -= static_cast<int>(text.size() - point_position - 1);
   }
-  number.unscaled = scale_up(number.unscaled, chunk_digit_count) + chunk;
-  number.unscaled = scale_up(number.unscaled, std::max(exponent, 0)) * sign;
+  if (exponent > 0) number.unscaled = scale_up(number.unscaled, exponent);
+  if (sign < 0) number.unscaled.backend().negate();
   number.scale = std::max(-exponent, 0);
   return number;
 }
 
 std::string format_big_numeric(const BigNumeric& number) {
-  if (is_nan(number)) return "NaN";
-  if (!number.is_finite()) return number.unscaled < 0 ? "-Infinity" : "Infinity";
-  std::string text = abs(number.unscaled).str();
-  const int integer_digit_count = static_cast<int>(text.size()) - number.scale;
-  // Only the squares of a variance have a scale above kMaxStoredScale.
-  if (integer_digit_count > kMaxIntegerDigitCount || number.scale > 2 * kMaxStoredScale) {
-    throw Error(sqlstate::kNumericValueOutOfRange, "value overflows numeric format");
-  }
-  if (integer_digit_count < 1) text.insert(0, 1 - integer_digit_count, '0');
-  if (number.scale > 0) text.insert(text.size() - number.scale, 1, '.');
-  if (number.unscaled < 0) text.insert(0, 1, '-');
-  return text;
+  TextBuffer buffer;
+  return std::string(format_number(number, buffer));
 }
 
 BigNumeric get_big_numeric(const Vector& vector, uint32_t row_index) {
@@ -192,7 +268,8 @@ void append_big_numeric(VectorBuilder& builder, const BigNumeric& number) {
       abs(number.unscaled) < get_power_of_ten(kMaxDecimalDigits)) {
     builder.append_decimal(number.unscaled.convert_to<Int128>(), number.scale);
   } else {
-    builder.append_numeric_text(format_big_numeric(number));
+    TextBuffer buffer;
+    builder.append_numeric_text(format_number(number, buffer));
   }
 }
 
@@ -248,7 +325,6 @@ std::optional<Decimal> divide_decimals(Decimal dividend, Decimal divisor) {
 [[gnu::flatten]] bool divide_narrow_decimals(std::span<const int64_t> dividends, int dividend_scale,
                                              std::span<const int64_t> divisors, int divisor_scale,
                                              Int128* quotients, uint8_t* scales) {
-  using UInt128 = unsigned __int128;
   // A narrow dividend times this power of ten has at most kMaxDecimalDigits digits.
   constexpr int kMaxShift = kMaxDecimalDigits - 15;
   const auto get_magnitude = [](int64_t value) {
@@ -306,7 +382,8 @@ BigNumeric compute_square_root(const BigNumeric& number, std::optional<int> scal
   }
   // One truncated extra digit decides the rounding.
   const BigNumeric radicand = round_numeric(number, 2 * (*scale + 1), Rounding::kTowardZero);
-  return round_numeric({sqrt(radicand.unscaled), *scale + 1}, *scale, Rounding::kHalfAwayFromZero);
+  return round_numeric({compute_integer_root(radicand.unscaled), *scale + 1}, *scale,
+                       Rounding::kHalfAwayFromZero);
 }
 
 }  // namespace mpp

@@ -13,7 +13,8 @@
 
 namespace mpp {
 
-using BigInteger = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>,
+// Up to 256 bits need no allocation, which covers the product of two scaled numerics.
+using BigInteger = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<256>,
                                                  boost::multiprecision::et_off>;
 
 enum class NumericKind : uint8_t { kFinite, kInfinite, kNaN };

@@ -311,6 +311,9 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
       if (expression.kind == ExpressionKind::kFunction &&
           expression.text == kZoneConversionFunction)
         return compile_zone_conversion(expression, scope);
+      if (expression.kind == ExpressionKind::kFunction &&
+          expression.text.starts_with(kPartialKernelPrefix))
+        return compile_partial_kernel(expression, scope);
       if (expression.kind == ExpressionKind::kFunction && expression.text == kPackedListFunction)
         return compile_in_list(expression, scope);
       return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),

@@ -34,7 +34,8 @@ bool accepts_arguments(const KernelEntry& entry, std::span<const Expression> arg
 
 void KernelRegistry::add_factory(Names names, const std::vector<ValueClass>& signature,
                                  KernelTraits traits, const KernelFactory& factory) {
-  for (const std::string_view name : names) entries_[name].push_back({signature, traits, factory});
+  for (const std::string_view name : names)
+    entries_[name].push_back({signature, traits, factory, version_});
 }
 
 void KernelRegistry::add_vector_function(Names names, const std::vector<ValueClass>& signature,
@@ -63,6 +64,13 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_datetime_format_kernels(*instance);
     register_equality_key_kernels(*instance);
     register_constant_map_kernel(*instance);
+    instance->version_ = kStoredValueKernelVersion;
+    register_array_kernels(*instance);
+    register_jsonb_kernels(*instance);
+    register_math_kernels(*instance);
+    register_parsing_kernels(*instance);
+    register_regex_array_kernels(*instance);
+    register_text_kernels(*instance);
     return instance;
   }();
   const auto overloads = registry->entries_.find(call.text);
@@ -82,6 +90,10 @@ std::string_view get_setting(const SessionSettings& settings, std::string_view n
 }
 
 void throw_division_by_zero() { throw Error(sqlstate::kDivisionByZero, "division by zero"); }
+
+uint32_t get_kernel_version(const Expression& call) {
+  return KernelRegistry::find_entry(call)->version;
+}
 
 bool has_native_function(const Expression& call, const SessionSettings& settings) {
   const KernelEntry* entry = KernelRegistry::find_entry(call);

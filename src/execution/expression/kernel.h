@@ -14,6 +14,8 @@
 
 #include "common/error.h"
 #include "common/string_arena.h"
+#include "common/vector_builder.h"
+#include "execution/expression/kernel_names.h"
 #include "execution/expression/vector_operations.h"
 #include "execution/expression_evaluator.h"
 
@@ -49,6 +51,8 @@ struct KernelEntry {
   std::vector<ValueClass> signature;
   KernelTraits traits;
   KernelFactory factory;
+  // The first cluster version in which all data nodes have the kernel.
+  uint32_t version = 0;
 };
 
 namespace kernel_internal {
@@ -122,6 +126,27 @@ Vector map_rows(TypeId type_id, Arguments arguments, const Function& function) {
                                                                               function);
 }
 
+// Calls `append_row(builder, row)` for each row that has no NULL argument.
+template <typename Function>
+Vector build_rows(TypeId type_id, Arguments arguments, Function append_row) {
+  const Mask nulls = merge_null_masks(arguments);
+  VectorBuilder builder(type_id);
+  for (uint32_t row = 0; row < arguments[0].row_count; ++row) {
+    if (nulls && nulls[row] != 0) {
+      builder.append_null();
+    } else {
+      append_row(builder, row);
+    }
+  }
+  return builder.finish();
+}
+
+// Precondition: `vector` is flat or constant.
+template <typename T>
+T get_argument(const Vector& vector, uint32_t row) {
+  return kernel_internal::ArgumentReader<T>(vector)[row];
+}
+
 template <typename Function>
 Kernel make_row_kernel(TypeId type_id, Function function) {
   return [=](Arguments arguments) { return map_rows(type_id, arguments, function); };
@@ -152,6 +177,8 @@ class KernelRegistry {
 
  private:
   absl::flat_hash_map<std::string, std::vector<KernelEntry>> entries_;
+  // That of the kernels which are added next.
+  uint32_t version_ = 0;
 };
 
 void register_integer_kernels(KernelRegistry& registry);
@@ -166,6 +193,12 @@ void register_regex_kernels(KernelRegistry& registry);
 void register_copy_line_kernel(KernelRegistry& registry);
 void register_list_kernels(KernelRegistry& registry);
 void register_equality_key_kernels(KernelRegistry& registry);
+void register_array_kernels(KernelRegistry& registry);
+void register_jsonb_kernels(KernelRegistry& registry);
+void register_math_kernels(KernelRegistry& registry);
+void register_parsing_kernels(KernelRegistry& registry);
+void register_regex_array_kernels(KernelRegistry& registry);
+void register_text_kernels(KernelRegistry& registry);
 
 // Returns the value of `expression` if it is a constant that is not NULL, else null.
 template <typename T>

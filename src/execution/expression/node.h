@@ -51,6 +51,7 @@ NodePointer compile_case(const Expression& expression, const CompilationScope& s
 NodePointer compile_coalesce(const Expression& expression, const CompilationScope& scope);
 NodePointer compile_in_list(const Expression& expression, const CompilationScope& scope);
 NodePointer compile_zone_conversion(const Expression& expression, const CompilationScope& scope);
+NodePointer compile_partial_kernel(const Expression& expression, const CompilationScope& scope);
 NodePointer compile_value_generator(const Expression& call, const CompilationScope& scope);
 // Precondition: `expression` reads exactly one column and is not volatile.
 NodePointer compile_memoized(const Expression& expression, const ExpressionProperties& properties,

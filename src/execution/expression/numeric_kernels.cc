@@ -32,21 +32,6 @@ Int128 get_unscaled(const Vector& vector, uint32_t row) {
   return is_narrow(vector) ? vector.get_values<int64_t>()[row] : vector.get_values<Int128>()[row];
 }
 
-// Calls `append_row(builder, row)` for each row that has no NULL argument.
-template <typename Function>
-Vector build_rows(TypeId type_id, Arguments arguments, Function append_row) {
-  const Mask nulls = merge_null_masks(arguments);
-  VectorBuilder builder(type_id);
-  for (uint32_t row = 0; row < arguments[0].row_count; ++row) {
-    if (nulls && nulls[row] != 0) {
-      builder.append_null();
-    } else {
-      append_row(builder, row);
-    }
-  }
-  return builder.finish();
-}
-
 Vector map_unary(Arguments arguments, const std::function<BigNumeric(BigNumeric)>& function) {
   return build_rows(TypeId::kNumeric, arguments, [&](VectorBuilder& builder, uint32_t row) {
     append_big_numeric(builder, function(get_big_numeric(arguments[0], row)));
@@ -338,11 +323,36 @@ Vector convert_to_floats(TypeId type_id, Arguments arguments) {
   });
 }
 
+// Rounds to `digit_count` significant digits, as printf() does, and drops the trailing zeros of the
+// fraction. Returns nullopt if that takes more than 128 bits.
+std::optional<Decimal> round_float(double value, int digit_count) {
+  if (value == 0) return Decimal{};
+  int exponent = 0;
+  const auto mantissa = static_cast<UInt128>(std::frexp(std::abs(value), &exponent) * 0x1p53);
+  // The estimate from log10(2) is exact or one too high.
+  int scale = digit_count - 1 - ((exponent - 1) * 1233 >> 12);
+  const int shift = 53 - exponent;
+  if (scale < 1 || scale > 22 || shift < 1) return std::nullopt;
+  if (mantissa * get_power_of_ten(scale) >> shift >=
+      static_cast<UInt128>(get_power_of_ten(digit_count)))
+    --scale;
+  const UInt128 product = mantissa * get_power_of_ten(scale);
+  // A tie rounds to the even neighbor.
+  auto digits = static_cast<int64_t>(
+      (product + (UInt128{1} << (shift - 1)) - 1 + (product >> shift & 1)) >> shift);
+  for (; scale >= 4 && digits % 10000 == 0; scale -= 4) digits /= 10000;
+  for (; scale > 0 && digits % 10 == 0; --scale) digits /= 10;
+  return Decimal{value < 0 ? -digits : digits, scale};
+}
+
 template <typename Float>
 Vector convert_from_floats(TypeId type_id, Arguments arguments) {
   return build_rows(type_id, arguments, [&](VectorBuilder& builder, uint32_t row) {
     const double value = arguments[0].get_values<double>()[row];
     if (std::isfinite(value)) {
+      if (const std::optional<Decimal> decimal =
+              round_float(value, std::numeric_limits<Float>::digits10))
+        return builder.append_decimal(decimal->unscaled, decimal->scale);
       append_big_numeric(builder, parse_big_numeric(fmt::format(
                                       "{:.{}g}", value, std::numeric_limits<Float>::digits10)));
     } else {

@@ -7,6 +7,7 @@
 #include "execution/expression/kernel.h"
 #include "execution/expression/regex_search.h"
 #include "execution/expression/regex_translation.h"
+#include "execution/expression/stored_values.h"
 #include "execution/expression/utf8.h"
 #include "execution/long_computation.h"
 
@@ -181,6 +182,25 @@ KernelFactory make_substring_factory(int submatch_count) {
   };
 }
 
+// regexp_match() returns the groups, or the whole match if the pattern has none.
+Kernel make_match_kernel(const Expression& call, const SessionSettings& /*settings*/) {
+  const std::optional<Flags> flags = parse_flags(call, 2);
+  if (!flags || flags->is_global) return nullptr;
+  const auto matcher = Matcher::create(call, flags->ignores_case, std::tuple_size_v<Submatches>);
+  if (!matcher || matcher->get_submatch_count() == std::tuple_size_v<Submatches>) return nullptr;
+  return [=, type_id = call.type.id](Arguments arguments) {
+    return build_rows(type_id, arguments, [&](VectorBuilder& builder, uint32_t row) {
+      const int count = matcher->get_submatch_count();
+      matcher->visit_matches(
+          get_argument<Text>(arguments[0], row), false, [&](const Submatches& submatches) {
+            builder.append_string(
+                build_text_array(std::span(submatches).first(count).subspan(count > 1 ? 1 : 0)));
+          });
+      if (builder.get_row_count() == row) builder.append_null();
+    });
+  };
+}
+
 // A replacement is a sequence of these. The literal is used if the index is negative.
 struct ReplacementPart {
   std::string literal;
@@ -253,6 +273,12 @@ Kernel make_replacement_kernel(const Expression& call, const SessionSettings& /*
 }  // namespace
 
 void set_interruptible_searcher(RegexSearcher searcher) { interruptible_searcher = searcher; }
+
+void register_regex_array_kernels(KernelRegistry& registry) {
+  constexpr KernelTraits kTraits{.accepts_opaque = true};
+  registry.add_factory({"regexp_match_no_flags"}, {kString, kString}, kTraits, make_match_kernel);
+  registry.add_factory({"regexp_match"}, {kString, kString, kString}, kTraits, make_match_kernel);
+}
 
 void register_regex_kernels(KernelRegistry& registry) {
   registry.add_factory({"textregexeq", "regexp_like_no_flags"}, {kString, kString},

@@ -38,6 +38,17 @@ class GeneratorNode final : public ExpressionNode {
     const uint32_t row_count = input.row_count;
     if (call_.text == kClockTimeFunction)
       return make_constant_vector(call_.type.id, read_clock(), row_count);
+    if (call_.text == kTaskIdFunction) {
+      if (!task_id_) task_id_ = generate_random_words<Int128>(1)[0];
+      return make_constant_vector(call_.type.id, *task_id_, row_count);
+    }
+    if (call_.text == kTaskRowNumberFunction) {
+      return generate_vector<int64_t>(
+          call_.type.id, row_count,
+          [first = std::exchange(next_row_number_, next_row_number_ + row_count)](size_t row) {
+            return first + static_cast<int64_t>(row);
+          });
+    }
     if (call_.text == kRandomFloatFunction) {
       const std::vector words = generate_random_words<uint64_t>(row_count);
       return generate_vector<double>(call_.type.id, row_count, [&](size_t row) {
@@ -67,6 +78,8 @@ class GeneratorNode final : public ExpressionNode {
 
   Expression call_;
   const EvaluationContext& context_;
+  std::optional<Int128> task_id_;
+  int64_t next_row_number_ = 1;
 };
 
 }  // namespace

@@ -5,7 +5,7 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "execution/load/field_parsers.h"
+#include "execution/expression/field_parsers.h"
 
 namespace mpp::field_parsers {
 

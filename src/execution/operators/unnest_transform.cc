@@ -4,6 +4,7 @@
 #include "common/serialization.h"
 #include "common/vector_builder.h"
 #include "execution/expression/evaluation_slicer.h"
+#include "execution/expression/set_kernels.h"
 #include "execution/operators/operators.h"
 #include "execution/set_function.h"
 
@@ -85,21 +86,30 @@ class UnnestTransform final : public Transform {
     finished_end_row_ = input_row_;
   }
 
-  void call_function() {
-    first_row_ = input_row_;
-    const uint32_t remaining_count = end_row_ - first_row_;
-    Batch arguments = slice_rows(arguments_, arguments_.row_count - remaining_count,
-                                 std::min(remaining_count, max_call_row_count_));
+  // As run_set_kernel().
+  uint32_t call_postgres_function(Batch arguments) {
     arguments.columns.push_back(
         make_constant_vector(TypeId::kInt64, ordinal_, arguments.row_count));
     const Vector reply =
         evaluation_.postgres_evaluator->evaluate(unnest_.call, arguments, evaluation_);
     const auto result = deserialize<SetFunctionResult>(std::get<std::string>(reply.get_value(0)));
-    finished_end_row_ = first_row_ + result.finished_row_count;
-    max_call_row_count_ = result.finished_row_count < arguments.row_count
-                              ? 2 * result.finished_row_count + 1
-                              : std::max(max_call_row_count_, 2 * arguments.row_count);
     results_ = decode_batch(result.rows);
+    return result.finished_row_count;
+  }
+
+  void call_function() {
+    first_row_ = input_row_;
+    const uint32_t remaining_count = end_row_ - first_row_;
+    const Batch arguments = slice_rows(arguments_, arguments_.row_count - remaining_count,
+                                       std::min(remaining_count, max_call_row_count_));
+    const uint32_t finished_count =
+        unnest_.call.kind == ExpressionKind::kFunction
+            ? run_set_kernel(unnest_.call, arguments, ordinal_, results_)
+            : call_postgres_function(arguments);
+    finished_end_row_ = first_row_ + finished_count;
+    max_call_row_count_ = finished_count < arguments.row_count
+                              ? 2 * finished_count + 1
+                              : std::max(max_call_row_count_, 2 * arguments.row_count);
     results_.columns.back() = flatten_vector(results_.columns.back());
     result_offset_ = 0;
     values_.clear();

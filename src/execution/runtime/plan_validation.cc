@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "execution/expression/set_kernels.h"
 #include "execution/pipeline/columns.h"
 
 namespace mpp {
@@ -187,9 +188,9 @@ class NodeValidator {
   void check_operator(const UnnestOperator& unnest) {
     check_child_count(1);
     check_expression(unnest.call);
-    require(unnest.call.kind == ExpressionKind::kPostgresCall && !unnest.columns.empty() &&
-                get_type_id(unnest.columns.back()) == TypeId::kInt64,
-            "the function is not a PostgreSQL call, or has no ordinality column");
+    require((unnest.call.kind == ExpressionKind::kPostgresCall || has_set_kernel(unnest.call)) &&
+                !unnest.columns.empty() && get_type_id(unnest.columns.back()) == TypeId::kInt64,
+            "the function is unknown, or has no ordinality column");
     define_columns(unnest.columns);
   }
   void check_operator(const CopyScanOperator& scan) {

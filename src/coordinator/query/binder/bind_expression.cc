@@ -1,10 +1,12 @@
 #include "common/batch_codec.h"
 #include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/unordered_sequences.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "coordinator/query/binder/text_output.h"
+#include "execution/expression/kernel_names.h"
 #include "execution/expression/packed_list.h"
 #include "execution/expression/time_zone.h"
 #include "postgres/datum_conversion.h"
@@ -168,6 +170,32 @@ std::optional<Expression> make_native_concat(Expression call, const CallBuilder&
   return call;
 }
 
+// Completes a result of find_partial_kernel() for `node`, whose children are its arguments.
+Expression add_postgres_fallback(Expression kernel, Node* node) {
+  size_t argument_count = 0;
+  const auto replace = [&](const auto& self, Node* child) -> Node* {
+    if (IsA(child, List))
+      return transform_children(child, [&](Node* part) { return self(self, part); });
+    return make_argument_parameter(argument_count++, exprType(child), exprCollation(child));
+  };
+  Node* expression = transform_children(node, [&](Node* child) { return replace(replace, child); });
+  kernel.arguments = {make_postgres_call(expression, std::move(kernel.arguments))};
+  return kernel;
+}
+
+// Returns whether `operation` is = ANY or <> ALL, of a value and an array of its type.
+bool is_array_search(const ScalarArrayOpExpr& operation) {
+  Node* operand = as_node(linitial(operation.args));
+  const Oid element_oid =
+      call_postgres([&] { return get_element_type(exprType(as_node(lsecond(operation.args)))); });
+  const TypeId type_id = get_type(operand).id;
+  return element_oid != InvalidOid && get_engine_type(element_oid, -1).id == type_id &&
+         (type_id == TypeId::kText || is_integer(type_id)) &&
+         get_comparison(operation.opno) ==
+             (operation.useOr ? Comparison::kEqual : Comparison::kNotEqual) &&
+         can_compare(Comparison::kEqual, operand, operand, operation.inputcollid);
+}
+
 // The engine computes these nodes; they are the arguments of a PostgreSQL call that contains them.
 bool is_engine_value(Node* node) {
   return IsA(node, Var) || IsA(node, Aggref) || IsA(node, GroupingFunc) || IsA(node, WindowFunc) ||
@@ -218,6 +246,7 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
       }
       throw UnsupportedQuery("an aggregate of an enclosing query in a subquery");
     case T_FuncExpr:
+      if (is_unordered_sequence(node)) return make_postgres_call(restore_sequence_call(node), {});
       if (is_set_function(node)) return bind_target_set_function(as<FuncExpr>(node), scope);
       return bind_function(node, as<FuncExpr>(node)->funcid, as<FuncExpr>(node)->args, scope);
     case T_OpExpr:
@@ -253,6 +282,8 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
     }
     case T_CoerceViaIO:
       return bind_text_cast(as<CoerceViaIO>(node), scope);
+    case T_SubscriptingRef:
+      return bind_subscript(as<SubscriptingRef>(node), scope);
     case T_NullTest: {
       const auto* test = as<NullTest>(node);
       if (test->argisrow) break;
@@ -340,11 +371,17 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   }
   Expression call =
       make_function(std::string(symbol), get_type(node), bind_expressions(arguments, scope));
-  if (symbol == "text_concat") {
-    if (std::optional<Expression> native = make_native_concat(call, calls_)) return *native;
+  if (symbol == "text_concat" || symbol == "text_concat_ws") {
+    std::optional<Expression> native = make_native_concat(call, calls_);
+    if (native && !(IsA(node, FuncExpr) && as<FuncExpr>(node)->funcvariadic) &&
+        calls_.bind_kernel(*native))
+      return *native;
   } else if (calls_.bind_kernel(call)) {
     return call;
   }
+  if (std::optional<Expression> kernel =
+          calls_.find_partial_kernel(symbol, call.type, call.arguments))
+    return add_postgres_fallback(std::move(*kernel), node);
   if (const char* name = find_side_effect(node)) {
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
@@ -384,7 +421,47 @@ Expression Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
     value.type.postgres_oid = get_type(argument).postgres_oid;
     if (std::optional<Expression> text = convert_to_text(std::move(value), calls_)) return *text;
   }
+  if (get_type(argument).id == TypeId::kText && is_builtin_object(cast->resulttype) &&
+      !has_sublink(argument)) {
+    Oid function_oid = InvalidOid;
+    Oid parameter_oid = InvalidOid;
+    call_postgres([&] { getTypeInputInfo(cast->resulttype, &function_oid, &parameter_oid); });
+    // The operand is bound only once the kernel is known to exist.
+    if (std::optional<Expression> kernel = calls_.find_partial_kernel(
+            get_builtin_symbol(function_oid), get_type(as_node(cast)), {make_null(kTextType)})) {
+      kernel->arguments = {bind_expression(argument, scope)};
+      return add_postgres_fallback(std::move(*kernel), as_node(cast));
+    }
+  }
   return bind_postgres_call(as_node(cast), scope);
+}
+
+std::optional<Expression> Binder::bind_array_kernel(std::string_view name, Node* node,
+                                                    std::initializer_list<Node*> operands,
+                                                    Scope& scope) {
+  Expression call = make_function(std::string(name), get_type(node), {});
+  for (Node* operand : operands) call.arguments.push_back(make_null(get_type(operand)));
+  if (has_sublink(node) || analyze_expression(node).is_volatile() || !calls_.bind_kernel(call))
+    return std::nullopt;
+  call.arguments.clear();
+  for (Node* operand : operands) call.arguments.push_back(bind_expression(operand, scope));
+  return call;
+}
+
+Expression Binder::bind_subscript(SubscriptingRef* reference, Scope& scope) {
+  Node* node = as_node(reference);
+  // PostgreSQL does not evaluate the subscript of a NULL array.
+  if (list_length(reference->refupperindexpr) == 1 && reference->reflowerindexpr == NIL &&
+      reference->refassgnexpr == nullptr && get_type(node).id != TypeId::kOpaque &&
+      is_builtin_object(reference->refcontainertype) &&
+      call_postgres([&] { return get_element_type(reference->refcontainertype); }) != InvalidOid &&
+      call_postgres([&] { return get_typlen(reference->refcontainertype); }) == -1) {
+    std::optional<Expression> element = bind_array_kernel(
+        kArraySubscriptFunction, node,
+        {as_node(reference->refexpr), as_node(linitial(reference->refupperindexpr))}, scope);
+    if (element && !can_raise_error(element->arguments[1])) return *element;
+  }
+  return bind_postgres_call(node, scope);
 }
 
 Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
@@ -414,6 +491,11 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
   Node* operand = as_node(linitial(operation->args));
   Node* array = as_node(lsecond(operation->args));
   const std::optional<List*> elements = call_postgres([&] { return get_array_elements(array); });
+  if (!elements && !IsA(array, Const) && is_array_search(*operation)) {
+    if (std::optional<Expression> test =
+            bind_array_kernel(kArraySearchFunction, as_node(operation), {operand, array}, scope))
+      return operation->useOr ? *test : make_not(std::move(*test));
+  }
   // At planning time, an array parameter is NULL, and so takes this path. The paths below must
   // therefore accept everything that this one does, or a query could fail only at execution.
   if (!elements || *elements == NIL || analyze_expression(operation).is_volatile() ||
@@ -522,7 +604,7 @@ Expression Binder::bind_postgres_call(Node* node, Scope& scope) {
         IsA(part, CurrentOfExpr) || IsA(part, MergeSupportFunc) || IsA(part, ReturningExpr)) {
       throw UnsupportedQuery("an expression that depends on the state of the PostgreSQL executor");
     }
-    part = anonymize_row_arguments(expand_whole_row(part, scope), scope);
+    part = restore_sequence_call(anonymize_row_arguments(expand_whole_row(part, scope), scope));
     if (!is_engine_value(part)) {
       const NestingGuard guard(*this);
       return transform_children(part, [&](Node* child) { return self(self, child); });

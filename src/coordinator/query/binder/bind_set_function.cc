@@ -1,9 +1,12 @@
 // Set-returning functions that the data nodes can run, in FROM and in the select list.
 
 #include "coordinator/analysis/function_properties.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/implied_order.h"
+#include "execution/expression/kernel_names.h"
+#include "execution/expression/set_kernels.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -63,6 +66,10 @@ bool is_unnested_function(const RangeTblEntry* entry) {
 UnnestOperator Binder::bind_set_function(FuncExpr* function, Scope& scope) {
   UnnestOperator unnest{make_postgres_call(as_node(replace_arguments(function)),
                                            bind_expressions(function->args, scope))};
+  Expression native = make_function(std::string(get_builtin_symbol(function->funcid)),
+                                    unnest.call.type, unnest.call.arguments);
+  if (has_set_kernel(native) && get_cluster_version() >= kStoredValueKernelVersion)
+    unnest.call = std::move(native);
   const char* name = call_postgres([&] { return get_func_name(function->funcid); });
   for (const Type type : get_result_types(function)) {
     unnest.columns.push_back(add_column(type, name, "value"));

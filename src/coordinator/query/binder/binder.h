@@ -122,6 +122,10 @@ class Binder {
   Expression bind_text_cast(CoerceViaIO* cast, Scope& scope);
   Expression bind_operator(OpExpr* operation, Scope& scope);
   Expression bind_array_operator(ScalarArrayOpExpr* operation, Scope& scope);
+  // Returns nullopt unless a kernel applies. Precondition: `operands` have no subquery.
+  std::optional<Expression> bind_array_kernel(std::string_view name, Node* node,
+                                              std::initializer_list<Node*> operands, Scope& scope);
+  Expression bind_subscript(SubscriptingRef* reference, Scope& scope);
   Expression bind_case(CaseExpr* expression, Scope& scope);
   Expression bind_coalesce(CoalesceExpr* expression, Scope& scope);
   Expression bind_boolean_test(BooleanTest* test, Scope& scope);
@@ -129,6 +133,8 @@ class Binder {
 
   // bind_sublink.cc.
   Expression bind_sublink(SubLink* sublink, Scope& scope);
+  // Returns one row with the array of the subquery's values.
+  BoundSelect collect_array(const SubLink& sublink, BoundSelect subquery);
   Expression bind_quantified_sublink(SubLink* sublink, Scope& scope);
   BoundSelect bind_subquery_rows(SubLink* sublink, Scope& scope);
   Expression bind_sublink_test(Node* condition, const BoundSelect& subquery, Scope& scope);

@@ -2,8 +2,10 @@
 
 #include "common/serialization.h"
 #include "coordinator/analysis/function_properties.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
+#include "execution/expression/kernel_names.h"
 #include "execution/expression/time_zone.h"
 #include "execution/expression/value_generators.h"
 #include "postgres/datum_conversion.h"
@@ -17,14 +19,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-Expression make_zero(Type type) {
-  if (type.id == TypeId::kNumeric) return make_constant(std::string("0"), kNumericType);
-  return visit_physical_type(get_physical_type(type.id), [&]<typename T>() {
-    using Stored = std::conditional_t<std::is_same_v<T, std::string_view>, std::string, T>;
-    return make_constant(Stored{}, type);
-  });
-}
 
 Expression make_generator(std::string_view name, Oid type_oid, std::vector<Expression> arguments) {
   Expression call =
@@ -45,14 +39,7 @@ Expression get_equality_key(Expression value) {
 }
 
 std::vector<Expression> make_null_safe_equalities(Expression left, Expression right) {
-  left = get_equality_key(std::move(left));
-  right = get_equality_key(std::move(right));
-  const auto replace_null = [](const Expression& value) {
-    return make_coalesce(value, make_zero(value.type));
-  };
-  return {make_comparison(Comparison::kEqual, replace_null(left), replace_null(right)),
-          make_comparison(Comparison::kEqual, make_is_null(std::move(left)),
-                          make_is_null(std::move(right)))};
+  return make_null_safe_keys(get_equality_key(std::move(left)), get_equality_key(std::move(right)));
 }
 
 Expression make_postgres_call(Node* expression, std::vector<Expression> arguments) {
@@ -106,7 +93,11 @@ Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid) {
 }
 
 bool CallBuilder::bind_kernel(Expression& call) const {
-  if (has_native_function(call, settings_)) return true;
+  const auto has_kernel = [&] {
+    return has_native_function(call, settings_) &&
+           (get_kernel_version(call) == 0 || get_kernel_version(call) <= get_cluster_version());
+  };
+  if (has_kernel()) return true;
   if (call.text.ends_with("_zone")) {
     const auto name = std::ranges::find(
         call.arguments, TypeId::kText, [](const Expression& argument) { return argument.type.id; });
@@ -119,7 +110,15 @@ bool CallBuilder::bind_kernel(Expression& call) const {
   } else if (!TimeZone::find(call) && describe_session_time_zone()) {
     call.value = *describe_session_time_zone();
   }
-  return !is_null(call.value) && has_native_function(call, settings_);
+  return !is_null(call.value) && has_kernel();
+}
+
+std::optional<Expression> CallBuilder::find_partial_kernel(
+    std::string_view symbol, Type type, std::vector<Expression> arguments) const {
+  Expression call =
+      make_function(fmt::format("{}{}", kPartialKernelPrefix, symbol), type, std::move(arguments));
+  if (!bind_kernel(call)) return std::nullopt;
+  return call;
 }
 
 Expression CallBuilder::make_call(Oid function_oid, std::vector<Expression> arguments) const {

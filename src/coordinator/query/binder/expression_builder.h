@@ -45,6 +45,9 @@ class CallBuilder {
   [[nodiscard]] Expression cast_to_float64(Expression value) const;
   // Returns whether the kFunction `call` has a kernel. Adds the time zone rules that it needs.
   [[nodiscard]] bool bind_kernel(Expression& call) const;
+  // Returns the call of the function's partial kernel, still with `arguments`, if it has one.
+  [[nodiscard]] std::optional<Expression> find_partial_kernel(
+      std::string_view symbol, Type type, std::vector<Expression> arguments) const;
 
  private:
   SessionSettings settings_;

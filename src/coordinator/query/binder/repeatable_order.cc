@@ -107,6 +107,8 @@ RowOrder define_loop_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId
 
 // The other functions that an UnnestOperator runs return parts of their argument.
 bool is_series(const UnnestOperator& unnest) {
+  if (unnest.call.kind == ExpressionKind::kFunction)
+    return unnest.call.text.starts_with("generate_series");
   const auto* call =
       as<FuncExpr>(call_postgres([&] { return stringToNode(unnest.call.text.c_str()); }));
   return IsA(call, FuncExpr) && get_builtin_name(call->funcid) == "generate_series";
