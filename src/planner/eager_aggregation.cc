@@ -5,6 +5,7 @@
 #include "planner/cardinality.h"
 #include "planner/plan_tree.h"
 #include "planner/predicates.h"
+#include "planner/value_identity.h"
 
 namespace mpp {
 namespace {
@@ -18,6 +19,8 @@ constexpr double kMinDimensionSelectivity = 0.5;
 // scan, through the aggregation or an exchange, and the join looks up groups instead of rows.
 constexpr double kMinDeferredRowCount = 10'000;
 constexpr double kMinGroupsPerDimensionRow = 0.25;
+// Of a many-to-many join: its rows per input row, and an input's rows per group.
+constexpr double kMinFanOut = 8;
 
 struct InnerScan {
   PlanNode* join = nullptr;
@@ -95,9 +98,14 @@ class EagerAggregation {
   void rewrite_tree(PlanNode& node) {
     for (PlanNode& child : node.children) rewrite_tree(child);
     auto* grouping = get_operator<AggregateOperator>(node);
-    if (grouping == nullptr || grouping->keys.empty() || is_holistic(*grouping)) return;
+    if (grouping == nullptr || is_holistic(*grouping)) return;
     JoinRegion region;
     collect_region(node.children[0], region);
+    for (const InnerScan& scan : region.scans) {
+      if (is_many_to_many_join(region) && aggregate_join_input(node, region, scan.get_node()))
+        return;
+    }
+    if (grouping->keys.empty()) return;
     double fact_row_count = 0;
     for (PlanNode* parent : region.nodes) {
       for (PlanNode& child : parent->children)
@@ -125,6 +133,66 @@ class EagerAggregation {
     double row_count = 0;
     for (PlanNode& child : node.children) row_count += count_table_rows(child);
     return row_count;
+  }
+
+  // Returns whether the region is one join of two scans that emits far more rows than either has.
+  bool is_many_to_many_join(const JoinRegion& region) {
+    if (region.scans.size() != 2 ||
+        std::ranges::count_if(
+            region.nodes,
+            [](PlanNode* node) { return get_operator<JoinOperator>(*node) != nullptr; }) != 1 ||
+        has_volatile_expression(*region.nodes[0]))
+      return false;
+    std::array<double, 2> row_counts{};
+    for (const size_t side : {0, 1})
+      row_counts[side] =
+          estimator_.describe_scan(*get_operator<ScanOperator>(region.scans[side].get_node()));
+    double pair_count = row_counts[0] * row_counts[1];
+    for (const Expression& condition :
+         get_operator<JoinOperator>(*region.nodes.back())->conditions) {
+      if (!is_column_equality(condition)) return false;
+      for (const Expression& operand : condition.arguments) {
+        // Without statistics, a key looks like a column with many duplicates.
+        const ColumnEstimate& column = estimator_.get_column(operand.column_id);
+        if (!column.table_index ||
+            !input_.tables[*column.table_index].column_statistics.contains(column.column_number))
+          return false;
+      }
+      pair_count *= estimator_.estimate_selectivity(condition);
+    }
+    return pair_count >= kMinFanOut * std::max(row_counts[0], row_counts[1]);
+  }
+
+  // Aggregates `scan` by its columns that are used above it. Returns false, and changes nothing, if
+  // an aggregate reads the other input, or the groups are small.
+  bool aggregate_join_input(PlanNode& node, const JoinRegion& region, PlanNode& scan) {
+    auto& grouping = *get_operator<AggregateOperator>(node);
+    const ColumnSet columns = get_available_columns(scan);
+    for (const Aggregate& aggregate : grouping.aggregates) {
+      for (const std::optional<ColumnId>& column_id : {aggregate.argument, aggregate.filter}) {
+        if (column_id && !columns.contains(*column_id)) return false;
+      }
+    }
+    AggregateOperator early;
+    const auto add_key = [&](ColumnId id) {
+      if (columns.contains(id)) append_unique(early.keys, id);
+    };
+    std::ranges::for_each(grouping.keys, add_key);
+    for (PlanNode* part : region.nodes) visit_column_references(part->operation, add_key);
+    const auto can_group_by = [&](ColumnId id) {
+      const Type type = plan_.column_types[id];
+      return type.id != TypeId::kOpaque && !has_distinguishable_equals(type);
+    };
+    const double row_count = estimator_.describe_scan(*get_operator<ScanOperator>(scan));
+    if (early.keys.empty() || !std::ranges::all_of(early.keys, can_group_by) ||
+        estimator_.estimate_group_count(early.keys, row_count) * kMinFanOut > row_count)
+      return false;
+    std::vector<NamedExpression> corrections;
+    for (Aggregate& aggregate : grouping.aggregates)
+      early.aggregates.push_back(split_nullable_aggregate(plan_, aggregate, corrections));
+    scan = make_node(std::move(early), std::move(scan));
+    node = add_projection(std::move(node), std::move(corrections));
+    return true;
   }
 
   bool is_deferral_profitable(PlanNode& dimension, std::span<const ColumnId> dimension_keys) {

@@ -208,6 +208,25 @@ class FilterPushdown {
     if (join.kind == kLeft && is_rejected(1)) join.kind = kInner;
   }
 
+  // Simplifies the outer joins in `node`, whose rows matter only if they can meet `conditions`.
+  static void reduce_outer_joins(PlanNode& node, const Filters& conditions) {
+    using enum JoinKind;
+    const auto* filter = get_operator<FilterOperator>(node);
+    if (get_operator<ProjectOperator>(node) != nullptr ||
+        (filter != nullptr && !filter->is_barrier))
+      return reduce_outer_joins(node.children[0], conditions);
+    auto* join = get_operator<JoinOperator>(node);
+    if (join == nullptr) return;
+    if (join->kind == kLeft || join->kind == kFull) {
+      std::array columns{get_available_columns(node.children[0]),
+                         get_available_columns(node.children[1])};
+      simplify_join_kind(node, *join, conditions, columns);
+    }
+    if (join->kind == kInner) reduce_outer_joins(node.children[1], conditions);
+    if (contains(std::array{kInner, kLeft, kSemi, kAnti, kSingle, kMark}, join->kind))
+      reduce_outer_joins(node.children[0], conditions);
+  }
+
   // Adds the filters on one side that follow from the `facts` about the joined rows.
   static void append_implied_filters(std::span<const Expression* const> facts,
                                      const ColumnSet& columns, Filters& filters) {
@@ -273,6 +292,8 @@ class FilterPushdown {
           merge_filters(drops_left_rows ? extract_filters_on(conditions, columns[0]) : Filters{},
                         extract_filters_on(filters, columns[0]));
       pushed[1] = extract_filters_on(conditions, columns[1]);
+      if (drops_left_rows) reduce_outer_joins(node.children[0], conditions);
+      reduce_outer_joins(node.children[1], conditions);
       // The binder puts the join of a subquery in the target list above the WHERE clause.
       Filters applied = drops_left_rows ? Filters{} : list_applied_comparisons(node.children[0]);
       for (const size_t side : {1, 0}) {

@@ -105,6 +105,8 @@ struct OptimizerInput {
   // The lowest mpp.memory_limit of the data nodes.
   uint64_t node_memory_bytes = UINT64_MAX;
   SelectivityEstimator* estimator = nullptr;
+  // The data nodes know kTaskRowNumberFunction.
+  bool has_task_row_numbers = false;
   GroupJoinOptions group_joins;
   // See distinct_branches.h.
   bool allows_distinct_branches = false;

@@ -1,5 +1,7 @@
 #include "planner/physical_planner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <limits>
 
 #include "common/error.h"
@@ -433,23 +435,62 @@ class PhysicalPlanner {
         kept_count);
   }
 
+  // Returns whether a rewrite of the window is faster than sorting each partition on one node.
+  bool has_large_partition(const Subplan& subplan, const WindowOperator& window, bool is_total) {
+    // A join with the totals needs no exchange and no sort of the rows.
+    constexpr double kMinRowsPerTotal = 100;
+    // The ranges cost about as much as this many sorts.
+    constexpr double kRangeCostFactor = 2;
+    const std::vector<ColumnId>& keys = window.partition_keys;
+    if (keys.empty()) return true;
+    const auto is_opaque = [&](ColumnId key) {
+      return plan_.column_types[key].id == TypeId::kOpaque;
+    };
+    if (is_in_window_rewrite_ || std::ranges::any_of(keys, is_opaque)) return false;
+    const double group_count = estimator_.estimate_group_count(keys, subplan.get_row_count());
+    const ColumnEstimate& key = estimator_.get_column(keys[0]);
+    double largest_share = 1 / group_count;
+    if (keys.size() == 1 && key.statistics_table_index)
+      largest_share = std::max({largest_share, key.max_frequency, key.null_fraction});
+    return largest_share * input_.node_count >= kRangeCostFactor ||
+           (is_total &&
+            group_count * input_.node_count * kMinRowsPerTotal <= subplan.get_row_count());
+  }
+
   Subplan plan_operator(WindowOperator& window, PlanNode& node, Requirement requirement) {
     // The coordinator evaluates fewer rows in the time that the extra slices take.
     constexpr double kMinRangePartitionedRowCount = 300'000;
     std::optional<int64_t> reach;
-    if (!window.rank_limit && !is_sorted_by_window(node, requirement.merge_keys)) {
+    const bool is_unsorted = !is_sorted_by_window(node, requirement.merge_keys);
+    if (!window.rank_limit && is_unsorted)
       reach = find_window_reach(plan_, window, node.children[0]);
-    }
+    const bool is_total = is_total_window(
+        window, input_.has_task_row_numbers && (is_unsorted || requirement.merge_keys.empty()));
     Subplan subplan = plan_node(std::move(node.children[0]));
     exchanges_.restrict_to_one_node(subplan);
     const double row_bytes = estimator_.estimate_row_bytes(subplan.node.output_columns);
-    const double min_row_count = reach ? kMinRangePartitionedRowCount : kMinParallelSortRowCount;
-    const bool can_stay_on_nodes =
-        (reach || is_total_window(window)) && subplan.distribution.is_partitioned();
+    const double min_row_count = reach || !window.partition_keys.empty()
+                                     ? kMinRangePartitionedRowCount
+                                     : kMinParallelSortRowCount;
+    const bool can_stay_on_nodes = (reach || is_total) && subplan.distribution.is_partitioned() &&
+                                   has_large_partition(subplan, window, is_total);
     if (can_stay_on_nodes &&
         (subplan.get_row_count() >= min_row_count || input_.options.avoids_gathers)) {
-      const std::vector<ColumnId> columns = subplan.node.output_columns;
+      std::vector<ColumnId> columns = subplan.node.output_columns;
+      if (ProjectOperator numbers{reach ? std::vector<NamedExpression>()
+                                        : number_task_rows(plan_, window)};
+          !numbers.expressions.empty()) {
+        for (const NamedExpression& named : numbers.expressions) {
+          columns.push_back(named.column_id);
+          estimator_.describe_column(named.column_id, input_.node_count);
+        }
+        add_operator(subplan, std::move(numbers), subplan.get_row_count());
+        subplan.node.output_columns = columns;
+      }
       const SharedScanOperator rows{add_shared_plan(std::move(subplan)), columns, columns};
+      const absl::Cleanup restore = [this, was = std::exchange(is_in_window_rewrite_, true)] {
+        is_in_window_rewrite_ = was;
+      };
       return plan_node(
           reach ? partition_window_by_range(plan_, window, *reach, rows, node.output_columns)
                 : join_window_totals(plan_, window, rows, node.output_columns));
@@ -463,7 +504,8 @@ class PhysicalPlanner {
       group_rows(subplan, window.partition_keys, row_bytes);
       add_rank_filter(subplan, window);
     }
-    if (can_stay_on_nodes) propose_row_limit(subplan.node, 2 * min_row_count);
+    if (can_stay_on_nodes && window.partition_keys.empty())
+      propose_row_limit(subplan.node, 2 * min_row_count);
     add_operator(subplan, std::move(window), subplan.get_row_count());
     return subplan;
   }
@@ -494,6 +536,7 @@ class PhysicalPlanner {
   CostModel costs_;
   ExchangeBuilder exchanges_;
   std::vector<FunctionalDependency> dependencies_;
+  bool is_in_window_rewrite_ = false;
   // By index of the shared plan; their trees are in `plan_`.
   absl::flat_hash_map<uint32_t, Subplan> shared_subplans_;
 };

@@ -59,7 +59,9 @@ class RangePartitioner {
  public:
   RangePartitioner(QueryPlan& plan, const WindowOperator& window)
       : plan_(plan), window_(window), local_(window) {
-    local_.partition_keys = {range_column_};
+    local_.partition_keys.push_back(range_column_);
+    range_totals_.keys = local_.partition_keys;
+    running_totals_.partition_keys = window.partition_keys;
     local_.functions.clear();
     local_.rank_limit.reset();
   }
@@ -138,11 +140,15 @@ class RangePartitioner {
     const SharedScanOperator rows = store_rows(std::move(node));
     PlanNode totals = add_small_window(running_totals_, make_node(range_totals_, {rows}));
     const ColumnMap columns = rename_scanned_columns(totals, rows);
-    const Expression condition =
-        make_comparison(Comparison::kEqual, make_column(plan_, range_column_),
-                        make_column(plan_, columns.at(range_column_)));
-    return make_node(JoinOperator{.kind = JoinKind::kLeft, .conditions = {condition}}, {rows},
-                     std::move(totals));
+    JoinOperator join{.kind = JoinKind::kLeft};
+    join.conditions = {make_comparison(Comparison::kEqual, make_column(plan_, range_column_),
+                                       make_column(plan_, columns.at(range_column_)))};
+    for (const ColumnId key : window_.partition_keys) {
+      std::ranges::move(
+          make_null_safe_keys(make_column(plan_, key), make_column(plan_, columns.at(key))),
+          std::back_inserter(join.conditions));
+    }
+    return make_node(std::move(join), {rows}, std::move(totals));
   }
 
   // `distance` is the number of rows between a row and the nearer end of its range. The rows within
@@ -259,7 +265,7 @@ class RangePartitioner {
   const WindowOperator& window_;
   const ColumnId range_column_ = plan_.add_column(kInt64Type);
   WindowOperator local_;
-  AggregateOperator range_totals_{{range_column_}};
+  AggregateOperator range_totals_;
   WindowOperator running_totals_{.order_keys = {get_range_order()},
                                  .frame_end = {FrameBoundKind::kUnbounded}};
 };
@@ -268,8 +274,7 @@ class RangePartitioner {
 
 std::optional<int64_t> find_window_reach(const QueryPlan& plan, const WindowOperator& window,
                                          PlanNode& input) {
-  if (!window.partition_keys.empty() || window.order_keys.empty() ||
-      window.order_keys[0].collation ||
+  if (window.order_keys.empty() || window.order_keys[0].collation ||
       plan.column_types[window.order_keys[0].column_id].id == TypeId::kInterval) {
     return std::nullopt;
   }

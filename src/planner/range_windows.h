@@ -1,9 +1,9 @@
 #pragma once
 
-// Evaluates a window without partition keys on all data nodes. A sample of the first order key cuts
-// the rows into ranges, which are sorted and evaluated as partitions. Ranks and running totals are
-// then corrected by the totals of the other ranges. Functions of neighboring rows are evaluated
-// again for the few rows near the ends of the ranges.
+// Evaluates a window with few or large partitions on all data nodes. A sample of the first order
+// key cuts the rows into ranges, which are sorted and evaluated as partitions. Ranks and running
+// totals are then corrected by the totals of the other ranges. Functions of neighboring rows are
+// evaluated again for the few rows near the ends of the ranges.
 
 #include <optional>
 

@@ -52,6 +52,24 @@ const PlanNode* find_cacheable_build(const PlanNode& build, const ExchangeOperat
   return JoinTableCache::is_cacheable(source) ? &source : nullptr;
 }
 
+// Visits the inputs of the inner joins at the top of `node` that have a key equal to `column_id`.
+void visit_equated_inputs(const PlanNode& node, ColumnId column_id,
+                          absl::FunctionRef<void(const PlanNode&, ColumnId)> visit) {
+  const auto* join = std::get_if<JoinOperator>(&node.operation);
+  if (join != nullptr ? join->kind != JoinKind::kInner && join->kind != JoinKind::kSemi
+                      : !std::holds_alternative<FilterOperator>(node.operation) &&
+                            !std::holds_alternative<AggregateOperator>(node.operation))
+    return;
+  for (size_t side = 0; side < node.children.size(); ++side) {
+    if (!contains_column(node.children[side].output_columns, column_id)) continue;
+    visit_equated_inputs(node.children[side], column_id, visit);
+    for (size_t index = 0; join != nullptr && index < join->left_keys.size(); ++index) {
+      const ColumnId keys[] = {join->left_keys[index], join->right_keys[index]};
+      if (keys[side] == column_id) visit(node.children[1 - side], keys[1 - side]);
+    }
+  }
+}
+
 void plan_subtree(const PlanNode& node, QueryContext& query) {
   const auto* join = std::get_if<JoinOperator>(&node.operation);
   const bool is_selective =
@@ -74,6 +92,12 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
       return true;
     };
     visit_filter_targets(node.children[0], join->left_keys[index], add_filter);
+    visit_equated_inputs(node.children[0], join->left_keys[index],
+                         [&](const PlanNode& input, ColumnId key) {
+                           const auto* exchange = std::get_if<ExchangeOperator>(&input.operation);
+                           if (exchange != nullptr && exchange->kind == ExchangeKind::kRepartition)
+                             add_filter(input, key);
+                         });
   }
   for (const PlanNode& child : node.children) plan_subtree(child, query);
 }

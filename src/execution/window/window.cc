@@ -5,10 +5,12 @@
 
 #include "common/error.h"
 #include "common/file_backed_memory.h"
+#include "common/hash.h"
 #include "common/vector_builder.h"
 #include "execution/operator.h"
 #include "execution/pipeline/columns.h"
 #include "execution/sort/external_sorter.h"
+#include "execution/time_slice.h"
 #include "execution/window/window_functions.h"
 
 namespace mpp {
@@ -260,21 +262,101 @@ class SortedInputWriter final : public SinkWriter {
   ColumnSelector selector_;
 };
 
+// The partitions with some of the hash values, which one thread merges and evaluates.
+struct WindowPart {
+  WindowPart(const OperatorContext& context, const std::vector<SortKey>& keys,
+             const std::vector<ColumnId>& columns)
+      : sorter(context, keys, columns, std::nullopt),
+        reader(std::make_unique<WindowReader>(context, sorter)) {}
+
+  ExternalSorter sorter;
+  std::unique_ptr<WindowReader> reader;
+};
+
+class PartWriter final : public SinkWriter {
+ public:
+  PartWriter(std::deque<WindowPart>& parts, std::vector<size_t> key_indexes)
+      : key_indexes_(std::move(key_indexes)), rows_(parts.size()) {
+    for (WindowPart& part : parts) writers_.push_back(part.sorter.create_writer());
+  }
+
+  void write(Batch batch) override {
+    std::vector<Vector> keys;
+    for (const size_t index : key_indexes_) keys.push_back(batch.columns[index]);
+    std::vector<uint64_t> hashes(batch.row_count);
+    hash_keys(keys, hashes);
+    // The multiplication separates the hashes of one node's shards.
+    for (uint32_t row = 0; row < batch.row_count; ++row)
+      rows_[(hashes[row] * 0x9E3779B97F4A7C15 >> 32) * rows_.size() >> 32].push_back(row);
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      if (!rows_[index].empty()) writers_[index]->write(select_rows(batch, rows_[index]));
+      rows_[index].clear();
+    }
+  }
+  void finish() override {
+    for (const auto& writer : writers_) writer->finish();
+  }
+
+ private:
+  const std::vector<size_t> key_indexes_;
+  std::vector<std::unique_ptr<SinkWriter>> writers_;
+  std::vector<std::vector<uint32_t>> rows_;
+};
+
+// Reads one part after another, until all have a reader.
+class PartReader final : public SourceReader {
+ public:
+  PartReader(std::deque<WindowPart>& parts, std::atomic<size_t>& next_index)
+      : parts_(parts), next_index_(next_index) {}
+
+  ReadResult read(Batch& batch) override {
+    while (true) {
+      if (!reader_) {
+        const size_t index = next_index_++;
+        if (index >= parts_.size()) return ReadResult::kFinished;
+        reader_ = std::move(parts_[index].reader);
+      }
+      if (const ReadResult result = reader_->read(batch); result != ReadResult::kFinished)
+        return result;
+      reader_.reset();
+    }
+  }
+
+ private:
+  std::deque<WindowPart>& parts_;
+  std::atomic<size_t>& next_index_;
+  std::unique_ptr<WindowReader> reader_;
+};
+
 class Window final : public BlockingOperator {
  public:
   Window(const OperatorContext& context, const WindowOperator& window)
-      : context_(context),
-        sorter_(context, get_sort_keys(window), get_needed_columns(context, window), std::nullopt) {
+      : context_(context), window_(window) {
+    // Each writer has a buffer for each part, so their memory grows with the square.
+    constexpr size_t kMaxPartCount = 8;
+    constexpr double kMinSplitRowCount = 100'000;
+    const bool is_split =
+        !window.partition_keys.empty() && context.node.estimated_row_count >= kMinSplitRowCount;
+    const size_t thread_count =
+        context.node_index == kCoordinatorIndex ? 1 : count_available_threads();
+    const size_t part_count = is_split ? std::clamp<size_t>(thread_count, 1, kMaxPartCount) : 1;
+    while (parts_.size() < part_count)
+      parts_.emplace_back(context_, get_sort_keys(window), get_needed_columns(context, window));
   }
 
   std::unique_ptr<SinkWriter> create_writer() override {
-    if (!std::get<WindowOperator>(context_.node.operation).is_input_sorted)
-      return sorter_.create_writer();
+    const std::vector<ColumnId>& input_columns = context_.node.children[0].output_columns;
+    if (parts_.size() > 1)
+      return std::make_unique<PartWriter>(
+          parts_, find_column_indexes(input_columns, window_.partition_keys));
+    if (!window_.is_input_sorted) return parts_[0].sorter.create_writer();
     return std::make_unique<SortedInputWriter>(
-        *reader_, ColumnSelector(context_.node.children[0].output_columns, sorter_.get_columns()));
+        *parts_[0].reader, ColumnSelector(input_columns, parts_[0].sorter.get_columns()));
   }
-  [[nodiscard]] size_t get_max_reader_count() const override { return 1; }
-  std::unique_ptr<SourceReader> create_reader() override { return std::move(reader_); }
+  [[nodiscard]] size_t get_max_reader_count() const override { return parts_.size(); }
+  std::unique_ptr<SourceReader> create_reader() override {
+    return std::make_unique<PartReader>(parts_, next_part_index_);
+  }
 
  private:
   static std::vector<SortKey> get_sort_keys(const WindowOperator& window) {
@@ -292,8 +374,9 @@ class Window final : public BlockingOperator {
   }
 
   const OperatorContext context_;
-  ExternalSorter sorter_;
-  std::unique_ptr<WindowReader> reader_ = std::make_unique<WindowReader>(context_, sorter_);
+  const WindowOperator& window_;
+  std::deque<WindowPart> parts_;
+  std::atomic<size_t> next_part_index_ = 0;
 };
 
 }  // namespace

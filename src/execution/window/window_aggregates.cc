@@ -161,9 +161,70 @@ Vector sum_in_order(const WindowCall& call, const IncludedRows& is_included, Get
   return result.finish();
 }
 
+// Sums consecutive frames of equal size in SIMD lanes, each in PostgreSQL's order. Returns nullopt
+// if the frames do not slide, or a sum is not finite, which may be an error.
+std::optional<Vector> sum_sliding_floats(const WindowCall& call, const IncludedRows& is_included) {
+  constexpr uint32_t kLaneCount = 32;
+  const std::span<const RowRange> frames = call.frames;
+  const auto slides = [&](size_t row) {
+    return frames[row].begin == frames[row - 1].begin + 1 &&
+           frames[row].end == frames[row - 1].end + 1;
+  };
+  size_t sliding_count = 0;
+  for (size_t row = 1; row < frames.size(); ++row) sliding_count += slides(row) ? 1 : 0;
+  if (call.result_type_id != TypeId::kFloat64 || sliding_count <= frames.size() / 2)
+    return std::nullopt;
+
+  const Vector& values = call.arguments[0];
+  // Adding -0 changes no value. `counts` has the number of included rows before each row.
+  const auto terms = allocate_array<double>(values.row_count);
+  const auto counts = allocate_array<uint32_t>(values.row_count + 1);
+  counts[0] = 0;
+  for (uint32_t row = 0; row < values.row_count; ++row) {
+    terms[row] = is_included[row] ? values.get_values<double>()[row] : -0.0;
+    counts[row + 1] = counts[row] + (is_included[row] ? 1 : 0);
+  }
+  Vector result = make_flat_vector(TypeId::kFloat64, values.row_count);
+  result.nulls = allocate_array<uint8_t>(values.row_count);
+  auto* sums = result.get_values<double>();
+  for (uint32_t row = 0, lane_count = 0; row < frames.size(); row += lane_count) {
+    const RowRange frame = frames[row];
+    for (lane_count = 1;
+         lane_count < kLaneCount && row + lane_count < frames.size() && slides(row + lane_count);)
+      ++lane_count;
+    if (frame.end - frame.begin > kBatchRowCount) yield_time_slice();
+    if (call.is_cancelled)
+      throw_error(sqlstate::kQueryCanceled, "canceling statement during a window function");
+    if (lane_count == kLaneCount) {
+      for_each_row(1, [=, first = terms.get()](size_t) {
+        std::array<double, kLaneCount> lanes;
+        lanes.fill(-0.0);
+        for (size_t index = frame.begin; index < frame.end; ++index) {
+          for (size_t lane = 0; lane < kLaneCount; ++lane) lanes[lane] += first[index + lane];
+        }
+        std::ranges::copy(lanes, sums + row);
+      });
+    } else {
+      lane_count = 1;
+      const bool extends =
+          row > 0 && frames[row - 1].begin == frame.begin && frames[row - 1].end >= frame.begin;
+      sums[row] = extends ? sums[row - 1] : -0.0;
+      for (uint32_t index = extends ? frames[row - 1].end : frame.begin; index < frame.end; ++index)
+        sums[row] += terms[index];
+    }
+    for (uint32_t index = row; index < row + lane_count; ++index) {
+      if (!std::isfinite(sums[index])) return std::nullopt;
+      result.nulls[index] = frames[index].end <= frames[index].begin ||
+                            counts[frames[index].end] == counts[frames[index].begin];
+    }
+  }
+  return result;
+}
+
 Vector sum_frames(const WindowCall& call, const IncludedRows& is_included) {
   const Vector& values = call.arguments[0];
   if (is_float(values.type_id)) {
+    if (std::optional<Vector> sums = sum_sliding_floats(call, is_included)) return *std::move(sums);
     return sum_in_order<double>(
         call, is_included, [&](uint32_t row) { return values.get_values<double>()[row]; },
         call.result_type_id == TypeId::kFloat32 ? add_floats<float> : add_floats<double>,

@@ -12,6 +12,7 @@
 #include "coordinator/query/optimization/statement_sources.h"
 #include "coordinator/query/optimization/view_candidates.h"
 #include "coordinator/query/query_settings.h"
+#include "execution/expression/kernel_names.h"
 #include "planner/driver/optimizer.h"
 #include "planner/plan_tree.h"
 #include "postgres/inheritors.h"
@@ -111,6 +112,7 @@ std::vector<DerivedTable> optimize_bound_query(BoundQuery& bound, Snapshot snaps
                        .node_memory_bytes = get_read_routing().node_memory_bytes};
   input.allows_distinct_branches = are_distinct_branches_enabled();
   input.group_joins = get_group_join_options();
+  input.has_task_row_numbers = get_cluster_version() >= kStoredValueKernelVersion;
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   describe_new_tables(bound, snapshot, input.tables);
   DerivedCandidates candidates;
