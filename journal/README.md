@@ -20,6 +20,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Recovery on a full disk](full-disk-recovery.md)
 - [Logical replication](logical-replication.md)
 - [Applying subscriptions in batches](subscription-batches.md)
+- [Statements that staging jobs and tools write](staging-statements.md)
 - [Limits on one query's memory, disk and planning time](resource-limits.md)
 
 ## Transactions and replication

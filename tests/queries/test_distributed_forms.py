@@ -86,12 +86,12 @@ def test_any_mix_of_aggregates(events, subtests):
 
 def test_rows_are_deduplicated_below_postgres(events):
     for query in [
-        "SELECT kind, bit_or(amount), count(DISTINCT label) FROM events GROUP BY kind",
+        "SELECT kind, bit_or(amount::bit(16)), count(DISTINCT label) FROM events GROUP BY kind",
         "SELECT DISTINCT int4range(kind, kind + amount), amount / 2.0 FROM events",
         "SELECT ARRAY[kind / 2.0], max(amount) FROM events GROUP BY 1",
     ]:
         assert "Fallback" in assert_stays_on_nodes(events, query)
-    events.assert_same_result("SELECT bit_xor(amount), count(*) FROM events")
+    events.assert_same_result("SELECT bit_xor(amount::bit(16)), count(*) FROM events")
 
 
 def test_rows_are_aggregated_below_expressions_of_the_coordinator(events):

@@ -178,3 +178,9 @@ def test_integer_year_comparison_prunes_row_groups(connection):
     assert connection.execute(query).fetchone() == (365 * 20,)
     (scan,) = find_nodes(explain(connection, query, ", ANALYZE"), "Scan")
     assert scan["Row Groups Pruned"] > scan["Row Groups Scanned"]
+
+
+def test_analyze_after_a_load_counts_rows_once(connection):
+    connection.execute("CREATE TABLE days AS SELECT generate_series(1, 700) AS day_id")
+    connection.execute("ANALYZE days")
+    assert "rows=700)" in str(connection.execute("EXPLAIN SELECT * FROM days").fetchall())

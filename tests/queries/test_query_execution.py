@@ -216,7 +216,7 @@ def test_cursor_keeps_its_snapshot(accounts):
 
 
 def test_rescans_of_a_small_table_reuse_its_rows(accounts, connection):
-    query = """SELECT n, ARRAY(SELECT id FROM branches WHERE id < n ORDER BY 1)
+    query = """SELECT n, ARRAY(SELECT ARRAY[id] FROM branches WHERE id < n ORDER BY 1)
                FROM generate_series(1, 50) n"""
     accounts.assert_same_result(query)
     (gather,) = find_nodes(explain(connection, query, ", ANALYZE"), "Gather")
@@ -224,7 +224,7 @@ def test_rescans_of_a_small_table_reuse_its_rows(accounts, connection):
 
 
 def test_rescans_of_a_large_table_push_the_parameter_down(accounts, connection):
-    query = """SELECT n, ARRAY(SELECT balance FROM accounts WHERE id = n)
+    query = """SELECT n, ARRAY(SELECT ARRAY[balance] FROM accounts WHERE id = n)
                FROM generate_series(1, 50) n"""
     accounts.assert_same_result(query)
     (gather,) = find_nodes(explain(connection, query, ", ANALYZE"), "Gather")

@@ -320,7 +320,7 @@ MIXED_QUERIES = """
     SELECT customer, negate(count(*)::int) FROM orders WHERE negate(id) > -50 AND id > 9
         GROUP BY customer;
     SELECT customer FROM orders GROUP BY customer HAVING negate(customer) < -3 AND count(*) > 1;
-    SELECT id, ARRAY(SELECT id FROM orders WHERE customer = c.id ORDER BY 1) FROM customers c;
+    SELECT ARRAY(SELECT ARRAY[id] FROM orders WHERE customer = c.id ORDER BY 1) FROM customers c;
     SELECT region, (SELECT max(c.id) FROM regions LIMIT 1) FROM customers c GROUP BY region;
     SELECT count(DISTINCT ctid) FROM regions;
     SELECT count(DISTINCT c.id) > 4 FROM orders o,

@@ -147,6 +147,11 @@ class TableScan {
     if (has_row) limit_wide_values(slot);
     if (sample_fraction_ == 1 && has_row) live_row_count += block_fraction_;
     if (sample_fraction_ < 1 && !has_row) live_row_count += table_row_count_ * block_fraction_;
+    // The new count includes the rows that this session has committed, but has yet to report.
+    if (PgStat_TableStatus* pending = relation_->pgstat_info; pending != nullptr && !has_row) {
+      pending->counts.delta_live_tuples = 0;
+      pending->counts.truncdropped = false;
+    }
     if (distinct_counter_ && !has_row) {
       distinct_counter_->count_values(relation_, snapshot_, table_row_count_);
     }

@@ -16,6 +16,7 @@
 #include "coordinator/hooks/hooks.h"
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/insert_select.h"
+#include "coordinator/load/result_rows.h"
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/changes/time_travel.h"
@@ -121,7 +122,8 @@ constexpr Stage<ExecutorRunCall> kRunStages[] = {
     // Decides whether PostgreSQL's plan runs, which the next stage prepares.
     run_before<apply_row_limit>,
     run_before<prepare_fetch>,
-    // Sets QueryDesc::already_executed, which the previous stage reads.
+    run_before<redirect_result_rows>,
+    // Sets QueryDesc::already_executed, which the previous stages read.
     run_before<avoid_workers_after_write>,
     run_around<run_with_statement_snapshot>,
     run_around<run_as_modification>,

@@ -15,6 +15,7 @@
 #include "coordinator/load/parallel_copy.h"
 #include "coordinator/load/parquet_pushdown.h"
 #include "coordinator/load/program_outputs.h"
+#include "coordinator/load/result_rows.h"
 #include "coordinator/load/row_reader.h"
 #include "coordinator/load/source_nodes.h"
 #include "coordinator/load/spooled_input.h"
@@ -493,6 +494,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
 void define_copy_settings() {
   initialize_store_servers();
   install_parquet_pushdown();
+  define_result_settings();
   DefineCustomIntVariable("mpp.copy_chunk_size",
                           "Size of the parts of a COPY input that the data nodes parse.",
                           "The coordinator itself parses a shorter input.", &chunk_bytes, 256 << 10,

@@ -84,7 +84,8 @@ bool add_sorted_lines(QueryPlan& plan, Expression line) {
   const auto* gather = std::get_if<ExchangeOperator>(&top.operation);
   if (gather == nullptr) return false;
   PlanNode& sort = top.children[0];
-  if (std::get<SortOperator>(sort.operation).row_limit) return false;
+  const auto* sorting = std::get_if<SortOperator>(&sort.operation);
+  if (sorting == nullptr || sorting->row_limit) return false;
   std::vector<ColumnId> columns;
   for (const SortKey& key : gather->merge_keys) add_columns(columns, {&key.column_id, 1});
   PlanStack stack(plan, std::move(sort.children[0]), gather->senders);
@@ -132,7 +133,10 @@ const char* find_unsupported_output_property(const CopyToStateData& state) {
 }
 
 bool add_line_formatting(QueryPlan& plan, const CopyToStateData& state) {
-  Expression line = make_line(plan, state);
+  return add_row_formatting(plan, make_line(plan, state));
+}
+
+bool add_row_formatting(QueryPlan& plan, Expression line) {
   if (is_coordinator_only(line)) return false;
   if (is_sorted_in_session(plan.root)) return add_sorted_lines(plan, std::move(line));
   const std::optional<std::vector<NodeIndex>> senders = remove_gather(plan.root);

@@ -11,6 +11,10 @@
 
 namespace mpp {
 
+// Makes any optimized plan emit only `line`. Returns false, and leaves `plan` as it is, if the data
+// nodes would not compute it.
+bool add_row_formatting(QueryPlan& plan, Expression line);
+
 // Returns the property of the statement for which only PostgreSQL can format its rows, or null.
 const char* find_unsupported_output_property(const CopyToStateData& state);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/unordered_sequences.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
@@ -13,6 +14,7 @@
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
+#include "coordinator/query/source_order.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -239,6 +241,20 @@ int choose_max_session_row_count(const Query& statement, Relation table, const M
   return static_cast<int>(std::min<double>(kToleratedEstimateError * row_count, INT_MAX));
 }
 
+// Rows that come from distributed tables get their sequence values in no order anyway. Throws Error
+// or PostgresError.
+void mark_inserted_sequences(Query& statement) {
+  const bool has_insert = statement.commandType == CMD_INSERT || statement.commandType == CMD_MERGE;
+  if (!has_insert || find_source_order(&statement) != SourceOrder::kArbitrary) return;
+  const auto mark_targets = [](List*& targets) {
+    if (targets != NIL) targets = as<List>(mark_unordered_sequences(as_node(targets)));
+  };
+  mark_targets(statement.targetList);
+  foreach_node(MergeAction, action, statement.mergeActionList) {
+    if (action->commandType == CMD_INSERT) mark_targets(action->targetList);
+  }
+}
+
 // The plan relies on the triggers and placements of partitions that it neither scans nor locks.
 // Throws PostgresError.
 void add_partition_dependencies(Relation table, PlannedStmt& planned) {
@@ -270,6 +286,7 @@ const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned
   if (reason == nullptr && is_partitioned_table(table)) {
     reason = call_cpp([&] { return inspect_partitions(*statement, *planned, events, target); });
   }
+  call_cpp([&] { mark_inserted_sequences(*statement); });
   if (reason == nullptr) reason = find_unsupported_clause(statement, target);
   if (reason != nullptr) return reason;
   if (statement->onConflict != nullptr && target.arbiter_columns == NIL) return "no unique key";

@@ -2,6 +2,7 @@
 
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/function_shippability.h"
+#include "execution/expression/integer_arithmetic.h"
 
 extern "C" {
 #include "utils/fmgroids.h"
@@ -36,6 +37,12 @@ class AggregateExpander {
       return add(is_min ? AggregateFunction::kMin : AggregateFunction::kMax, value,
                  call_.result_type);
     }
+    if (is_integer(type_id) &&
+        (name == "bit_and" || name == "bit_or" || (name == "bit_xor" && !call_.is_distinct)))
+      return expand_bits(name, value, 0,
+                         type_id == TypeId::kInt16   ? 16
+                         : type_id == TypeId::kInt32 ? 32
+                                                     : 64);
     if (type_id == TypeId::kInterval && (name == "sum" || name == "avg")) {
       const Expression sum = add(AggregateFunction::kSum, value, call_.result_type);
       if (name == "sum") return sum;
@@ -102,6 +109,29 @@ class AggregateExpander {
     return make_conditional(make_not(make_is_null(std::move(extreme_term))),
                             apply(F_INT8PL, add(AggregateFunction::kSum, operand, kInt64Type),
                                   apply(F_INT8MUL, add_count(operand), make_int64(*offset))));
+  }
+
+  // Each bit from `begin` to `end` is a minimum, a maximum or the parity of a sum. Every kind of
+  // aggregation and window has those.
+  Expression expand_bits(std::string_view name, const Expression& value, int begin, int end) {
+    const auto compute = [&](const char* function, Expression left, Expression right) {
+      return make_function(function, call_.result_type, {std::move(left), std::move(right)});
+    };
+    if (const int middle = (begin + end) / 2; middle > begin)
+      return compute("int8or", expand_bits(name, value, begin, middle),
+                     expand_bits(name, value, middle, end));
+    const int64_t bit = int64_t{1} << begin;
+    const bool is_sign = begin == 63 || bit > get_integer_limits(value.type.id).max;
+    const Expression mask = make_constant(is_sign && begin < 63 ? -bit : bit, call_.result_type);
+    const Expression masked = compute("int8and", value, mask);
+    if (name != "bit_xor")
+      return add((name == "bit_and") != is_sign ? AggregateFunction::kMin : AggregateFunction::kMax,
+                 masked, call_.result_type);
+    Expression flag =
+        make_function("bool_int4", kInt32Type, {make_function("int4_bool", kBoolType, {masked})});
+    Expression parity = compute(
+        "int8and", add(AggregateFunction::kSum, std::move(flag), kInt64Type), make_int64(1));
+    return compute("int8mul", std::move(parity), mask);
   }
 
   // The sum of no rows is NULL, so the division never sees a count of 0.

@@ -3,13 +3,19 @@
 
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/decorrelation.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/join_keys.h"
+#include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/repeatable_order.h"
 #include "planner/predicates.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
+#include "utils/array.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 }
 
@@ -125,6 +131,14 @@ std::vector<Expression> convert_null_safe_equality(const Expression& condition) 
   return {};
 }
 
+// PostgreSQL evaluates an uncorrelated ARRAY subquery once, and its value then filters scans.
+bool is_lateral_set(Query* subquery) {
+  return (subquery->rtable != NIL || subquery->hasTargetSRFs) &&
+         has_descendant(subquery, [](Node* node, Index depth) {
+           return IsA(node, Var) && as<Var>(node)->varlevelsup >= depth;
+         });
+}
+
 }  // namespace
 
 Expression Binder::bind_filter_condition(Node* condition, Scope& scope) {
@@ -174,14 +188,65 @@ Expression Binder::bind_sublink_test(Node* condition, const BoundSelect& subquer
   return test;
 }
 
+BoundSelect Binder::collect_array(const SubLink& sublink, BoundSelect subquery) {
+  class Primitives final : public PrimitiveBuilder {
+   public:
+    Primitives(QueryPlan& plan, PlanNode& node) : plan_(plan), node_(node) {}
+    Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
+                             Type type) override {
+      const Aggregate aggregate{plan_.add_column(type), function,
+                                project_expression(plan_, node_, std::move(*argument))};
+      node_ = make_node(AggregateOperator{.aggregates = {aggregate}}, std::move(node_));
+      return make_column(plan_, aggregate.column_id);
+    }
+
+   private:
+    QueryPlan& plan_;
+    PlanNode& node_;
+  };
+  const Oid array_oid = exprType(reinterpret_cast<const Node*>(&sublink));
+  const Oid element_oid = call_postgres([&] { return get_element_type(array_oid); });
+  if (element_oid !=
+      exprType(as_node(linitial_node(TargetEntry, as<Query>(sublink.subselect)->targetList)->expr)))
+    throw UnsupportedQuery("an ARRAY subquery of arrays");
+  PlanNode& node = subquery.node;
+  std::vector<SortKey> order;
+  if (is_order_repeatable()) {
+    append_repeatable_order(plan_, node, subquery.columns, order);
+    bound_.has_value_order = true;
+  } else {
+    order = define_row_order(plan_, node, OrderLevel::kAll);
+  }
+  const Expression position =
+      order.empty()
+          ? make_int64(0)
+          : add_ranking(plan_, node, WindowFunctionKind::kRowNumber, {}, std::move(order));
+  const PostgresAggregateCall call{.function_oid = F_ARRAY_AGG_ANYNONARRAY,
+                                   .result_type = get_engine_type(array_oid, -1),
+                                   .arguments = {make_column(plan_, subquery.columns[0])}};
+  Primitives primitives(plan_, node);
+  Expression array = expand_list_aggregate(call, position, primitives);
+  const Datum empty =
+      PointerGetDatum(call_postgres([&] { return construct_empty_array(element_oid); }));
+  array = make_coalesce(
+      std::move(array),
+      make_constant(DatumConverter(call.result_type).to_value(empty, false), call.result_type));
+  subquery.columns = {project_expression(plan_, node, std::move(array))};
+  return subquery;
+}
+
 Expression Binder::bind_sublink(SubLink* sublink, Scope& scope) {
   if (sublink->subLinkType == ANY_SUBLINK || sublink->subLinkType == ALL_SUBLINK) {
     return bind_quantified_sublink(sublink, scope);
   }
-  if (sublink->subLinkType != EXISTS_SUBLINK && sublink->subLinkType != EXPR_SUBLINK) {
-    throw UnsupportedQuery("an ARRAY or row subquery");
+  if (!contains(std::array{EXISTS_SUBLINK, EXPR_SUBLINK, ARRAY_SUBLINK}, sublink->subLinkType)) {
+    throw UnsupportedQuery("a row subquery");
   }
+  if (sublink->subLinkType == ARRAY_SUBLINK && !is_lateral_set(as<Query>(sublink->subselect)))
+    throw UnsupportedQuery("an ARRAY subquery without a correlated table or function");
   BoundSelect subquery = bind_subquery_rows(sublink, scope);
+  if (sublink->subLinkType == ARRAY_SUBLINK)
+    subquery = collect_array(*sublink, std::move(subquery));
   if (sublink->subLinkType == EXISTS_SUBLINK) {
     const ColumnId mark = plan_.add_column(kBoolType);
     join_dependent_plan(plan_, scope.node, std::move(subquery.node),

@@ -34,6 +34,8 @@ class BatchReceiver {
   // if its rows must reach PostgreSQL's executor.
   virtual bool adapt_plan(QueryPlan& plan) = 0;
   virtual void receive_batch(const Batch& batch) = 0;
+  // Returns whether it takes a speculative plan, whose whole result must then be held back.
+  [[nodiscard]] virtual bool accepts_speculation() const { return true; }
 };
 
 }  // namespace mpp

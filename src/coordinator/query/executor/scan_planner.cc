@@ -168,7 +168,8 @@ std::optional<Error> ScanPlanner::prepare_plan() {
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
   }
-  is_plan_adapted_ = receiver_ && receiver_->adapt_plan(bound_.plan);
+  is_plan_adapted_ = receiver_ && (!is_speculative() || receiver_->accepts_speculation()) &&
+                     receiver_->adapt_plan(bound_.plan);
   plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));
   optimization_milliseconds_ +=
       std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)

@@ -10,6 +10,7 @@
 #include "coordinator/query/planning/detaching_partitions.h"
 #include "coordinator/query/planning/owner_planning.h"
 #include "coordinator/query/planning/query_splitter.h"
+#include "coordinator/query/planning/recursion_filters.h"
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/planning/stable_sorts.h"
 #include "coordinator/query/query_settings.h"
@@ -87,6 +88,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
       return make_distributed_statement(*subplan, call.cursor_options);
     } else {
       split_statement(query, split);
+      add_recursion_filters(query);
     }
   }
   PlannedStmt* statement = run_postgres_planner(call, next_stage, split);
@@ -142,6 +144,7 @@ void avoid_workers_after_write(QueryDesc* query) {
 
 void initialize_queries() {
   define_query_settings();
+  define_recursion_settings();
   initialize_seed_tracking();
   initialize_session_memory();
   initialize_broadcast_history();
