@@ -51,6 +51,20 @@ were appended and sorted only for the first million rows; a hash table was then 
 with 1.7 million such rows each, and Zipf keys from 16 million, took 797, 789 and 849 ms on release 0.3.1, and alternately 332, 342 and 369 ms now.
 The twelve reports on 24 million rows did not change: 25 against 26 ms.
 
+## Idle executors on one node
+
+The states of the executor threads were sampled while 54 to 62 sessions ran the reports on the node of 8 threads. The scheduler was not at fault:
+threads slept in the allocator.
+
+| Build | Threads that wait, of 8 | Where | CPU ms per report |
+|---|---|---|---|
+| Before all changes | 0.5 | The locks of the pool and of `malloc()`: small batches had exhausted the arena. The allocator had 15% of the profile | 4,460 |
+| With shared partitions and slabs, just after a start | 0.6 to 1.8 | `mmap()`, which waits while other threads clear huge pages | 894; 810 |
+| With `AddressCache`, alternately with the previous row | 0.1 | The pool's locks | 733; 714 |
+
+The last two rows ran 18,600 and 23,900 against 33,300 and 28,800 reports an hour. Once the pool's cache is warm they are equal.
+The machine was less busy than for the first row, and never had 8 idle cores, so the share of idle time on a quiet machine is unknown.
+
 ## Options
 
 **Percentiles.** The engine assumed that every aggregate can be merged.
@@ -85,6 +99,8 @@ order. A large buffer gets most of that gain for a column of one segment, and ch
 
 ## What remains
 
+- Of the 20 older reports of both workloads, `age_bands` became 10% slower on 8 nodes, while their geometric mean fell by 3%. Its partial aggregation now
+  emits 17% more rows, probably because the cache of recent keys misses repeats that are far apart.
 - On 8 nodes, a row with a string or a uuid that hardly repeats costs 150 to 400 ns. The profile is flat: interning has 9%, copies and
   zeroing 11%, and hashing, encoding and decoding 12%. The receiver could partition messages without decoding and interning them first.
 - A uuid crosses an exchange as 16 bytes per row, even if it arrived as a dictionary.

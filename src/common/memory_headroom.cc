@@ -35,6 +35,8 @@ void enable_memory_headroom_checks() {
   if (is_enabled) mallopt(M_ARENA_MAX, 1);
 }
 
+bool has_memory_headroom_checks() { return is_enabled; }
+
 bool can_allocate(size_t byte_count) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);

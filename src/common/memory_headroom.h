@@ -10,6 +10,8 @@ namespace mpp {
 // Has an effect only under a resource limit or with vm.overcommit_memory = 2. Precondition: the
 // process has one thread.
 void enable_memory_headroom_checks();
+// Returns whether those checks are on. Unused mappings then count toward the limit.
+bool has_memory_headroom_checks();
 
 // Returns whether malloc() can supply this many bytes. Calls do not overlap.
 bool can_allocate(size_t byte_count);

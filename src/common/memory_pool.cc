@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/mman.h>
 
+#include <absl/base/no_destructor.h>
+
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -135,11 +137,51 @@ class BlockArena {
   std::vector<Part> parts_;
 };
 
+// Mapped huge pages that are not resident. mmap() and munmap() wait for the page faults of other
+// threads, each of which clears 2 MB, and then block all threads. madvise() does neither, so a
+// process with several stripes keeps the addresses of its released blocks.
+class AddressCache {
+ public:
+  static AddressCache& get_instance() {
+    static absl::NoDestructor<AddressCache> instance;
+    return *instance;
+  }
+
+  static bool accepts_size(size_t byte_count) {
+    return stripe_count > 1 && byte_count % kHugePageBytes == 0 && !has_memory_headroom_checks();
+  }
+
+  char* take_block(size_t byte_count) {
+    MutexLock lock(mutex_);
+    if (char* block = free_ranges_.take_bytes(byte_count)) return block;
+    lock.unlock();
+    if (byte_count >= kMinMappingBytes) return map_huge_pages(byte_count);
+    char* block = map_huge_pages(kMinMappingBytes);
+    lock.lock();
+    free_ranges_.add_range({block + byte_count, kMinMappingBytes - byte_count});
+    return block;
+  }
+
+  void return_block(void* block, size_t byte_count) {
+    madvise(block, byte_count, MADV_DONTNEED);
+    const MutexLock lock(mutex_);
+    free_ranges_.add_range({static_cast<char*>(block), byte_count});
+  }
+
+ private:
+  static constexpr size_t kMinMappingBytes = 128 << 20;
+
+  Mutex mutex_;
+  FreeRanges free_ranges_ ABSL_GUARDED_BY(mutex_);
+};
+
 // Set at most once, and never destroyed.
 constinit std::atomic<BlockArena*> block_arena = nullptr;
 
 void destroy_block(void* block, size_t byte_count) {
-  if (byte_count >= kHugePageBytes) {
+  if (AddressCache::accepts_size(byte_count)) {
+    AddressCache::get_instance().return_block(block, byte_count);
+  } else if (byte_count >= kHugePageBytes) {
     munmap(block, byte_count);
   } else if (BlockArena* arena = block_arena; arena != nullptr && arena->contains_block(block)) {
     arena->return_block(block, byte_count);
@@ -236,7 +278,16 @@ void* obtain_large_block(size_t stripe_index, SizeClass size_class) {
     if (void* block = stripes[(stripe_index + offset) % stripe_count].pop_block(size_class))
       return block;
   }
-  return map_huge_pages(size_class.byte_count);
+  return AddressCache::accepts_size(size_class.byte_count)
+             ? AddressCache::get_instance().take_block(size_class.byte_count)
+             : map_huge_pages(size_class.byte_count);
+}
+
+// Any stripe serves a request for a large block, so those of one query are spread over all.
+size_t choose_releasing_stripe(size_t byte_count) {
+  thread_local size_t large_block_count = 0;
+  return SizeClass(byte_count).byte_count >= kHugePageBytes ? ++large_block_count % stripe_count
+                                                            : get_own_stripe_index();
 }
 
 void* create_small_block(size_t stripe_index, size_t byte_count) {
@@ -277,7 +328,7 @@ void release_block(void* block, size_t byte_count) noexcept {
   }
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
   if (byte_count > kMaxThreadBlockBytes) {
-    SharedLists& stripe = stripes[get_own_stripe_index()];
+    SharedLists& stripe = stripes[choose_releasing_stripe(byte_count)];
     const MutexLock lock(stripe.mutex);
     return stripe.lists.push_block(block, SizeClass(byte_count), stripe_limit_bytes);
   }
