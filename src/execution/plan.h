@@ -584,6 +584,9 @@ struct QueryPlan {
   ShardAssignment shards;
   // By node index; 0 for a node without a replica. Empty if no replicated table is used.
   std::vector<ReplicaId> replicated_replica_ids;
+  // A join's keys also filter the inputs that a lower join equates with them. All processes must
+  // derive the same remote filters, so this needs cluster version 8.
+  bool filters_equated_inputs = false;
 
   ColumnId add_column(Type type) {
     column_types.push_back(type);

@@ -256,3 +256,29 @@ def test_relayed_exchanges_deliver_every_row(explain, oracle, receiver_count):
         skewed_groups,
     ):
         assert "Repartition" in [node["Node Type"] for node in explain(query)]
+
+
+def test_keys_filter_both_inputs_of_a_lower_join(explain):
+    query = """
+        SELECT id FROM accounts WHERE name = 'account 7' AND id IN (
+            SELECT a.account_id FROM orders a {} JOIN orders b
+                ON a.account_id = b.account_id AND a.amount <> b.amount)"""
+    assert count_scanned_rows(explain(query.format("")), "orders") < 10000
+    explain(query.format("LEFT"))
+    explain(query.format("FULL"))
+
+
+@pytest.mark.parametrize("join_type", ["LEFT", "RIGHT", "FULL"])
+def test_join_condition_reduces_a_lower_outer_join(explain, join_type):
+    lower_join = f"orders o {join_type} JOIN refunds r ON r.order_id = o.id"
+    query = f"SELECT count(*), count(o.id), count(r.id) FROM {lower_join} "
+    nodes = explain(query + "JOIN accounts a ON a.id = r.amount AND a.tier = o.amount")
+    assert not any(kind in str(nodes) for kind in ("Left", "Right", "Full"))
+    for upper_join in [
+        "JOIN accounts a ON a.id = coalesce(r.amount, o.amount)",
+        "LEFT JOIN accounts a ON a.id = r.amount",
+        "RIGHT JOIN accounts a ON a.id = r.amount",
+        "WHERE EXISTS (SELECT FROM accounts a WHERE a.id = r.amount)",
+        "WHERE NOT EXISTS (SELECT FROM accounts a WHERE a.id = r.amount)",
+    ]:
+        explain(query + upper_join)

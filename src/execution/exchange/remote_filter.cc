@@ -92,6 +92,7 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
       return true;
     };
     visit_filter_targets(node.children[0], join->left_keys[index], add_filter);
+    if (!query.plan->filters_equated_inputs) continue;
     visit_equated_inputs(node.children[0], join->left_keys[index],
                          [&](const PlanNode& input, ColumnId key) {
                            const auto* exchange = std::get_if<ExchangeOperator>(&input.operation);

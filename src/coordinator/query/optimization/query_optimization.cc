@@ -128,6 +128,7 @@ std::vector<DerivedTable> optimize_bound_query(BoundQuery& bound, Snapshot snaps
   const auto estimator = make_selectivity_estimator(bound.tables, input.tables);
   input.estimator = estimator.get();
   bound.plan = optimize_plan(std::move(bound.plan), input, candidates, bound.derived_tables);
+  bound.plan.filters_equated_inputs = get_cluster_version() >= kStoredValueKernelVersion;
   release_pruned_partitions(std::move(pruned_oids), derived_tables, bound.derived_tables);
   std::erase_if(derived_tables, [&](const DerivedTable& table) {
     return !ungrouped_view_oids.contains(table.object_oid) ||
