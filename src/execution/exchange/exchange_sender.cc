@@ -23,8 +23,10 @@ namespace {
 constexpr size_t kBufferBytesPerReceiver = size_t{128} << 10;
 constexpr size_t kMaxBufferBytes = size_t{2} << 20;
 // Unless its rows are ordered, a repartition buffers only this much per receiver, so that it stays
-// in the L2 cache from the copy of the batches to their encoding.
+// in the L2 cache from the copy of the batches to their encoding. Wide rows get more, because each
+// column of a batch has a fixed cost.
 constexpr size_t kCachedBytesPerReceiver = size_t{40} << 10;
+constexpr size_t kMinRowsPerReceiver = 768;
 // The more rows share a large dictionary of strings, the less often each entry is hashed, sent and
 // interned. Such rows are buffered up to this size, or this fraction of the memory limit.
 constexpr size_t kMaxDictionaryBufferBytes = size_t{8} << 20;
@@ -150,7 +152,7 @@ class ExchangeWriter final : public PipelineWriter {
         return queue_buffer();
       }
       if (has_new_dictionary) has_mixed_dictionaries_ = buffer.get_row_count() > 0;
-      max_bytes = choose_repartition_buffer_bytes();
+      max_bytes = choose_repartition_buffer_bytes(buffer.get_row_count() + batch.row_count);
     }
     state_.count_rows(batch.row_count);
     if (buffer.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
@@ -235,13 +237,13 @@ class ExchangeWriter final : public PipelineWriter {
     return dictionaries_ != dictionaries;
   }
 
-  [[nodiscard]] size_t choose_repartition_buffer_bytes() const {
+  [[nodiscard]] size_t choose_repartition_buffer_bytes(size_t row_count) const {
     if (!dictionaries_.empty() && !has_mixed_dictionaries_) {
       const size_t limit_bytes = state_.query.environment.memory_budget->get_root_limit_bytes();
       return std::clamp(limit_bytes / kDictionaryBufferDivisor, buffer_limit_bytes_,
                         kMaxDictionaryBufferBytes);
     }
-    return state_.exchange.orders_sent_rows
+    return state_.exchange.orders_sent_rows || row_count < kMinRowsPerReceiver * partition_count_
                ? buffer_limit_bytes_
                : std::min(kCachedBytesPerReceiver * partition_count_, buffer_limit_bytes_);
   }
