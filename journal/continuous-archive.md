@@ -27,3 +27,14 @@ Arrow recreates a directory marker after each deletion, so all objects are in on
 
 A background worker would need the cluster's description, which the servers' user may be unable to read. `mppctl start` therefore runs
 an archiver beside the coordinator and beside its standby, and the one whose server is the coordinator works.
+
+## Measurements
+
+Four nodes without mirrors, 16 million rows, and SeaweedFS on the same busy machine (load 60 on 32 cores). Each figure is of one run.
+
+| Step | Time | Uploaded | Commits paused |
+|---|---|---|---|
+| First point, of 249 MB | 7.7 s | 178 MB | 30 ms |
+| A point without changes | 1.7 s | 34 kB | 18 ms |
+| A point after 100,000 new rows | 1.8 s | 1.1 MB | 12 ms |
+| Restore of the files | 4.1 s, or 60 MB/s | | |

@@ -29,6 +29,18 @@ A wrong guess in the tests' proxy: that uploads have a `Content-Length`. The SDK
 One node parses each part, while the session spreads each object over all nodes. The nodes therefore take whole objects only if
 the largest is at most twice a node's share. One large Parquet object still passes the coordinator; parts of row groups would avoid that.
 
+Loads of 8 million rows in 16 objects into 4 nodes with one thread each, alternately. SeaweedFS ran on the same machine, which was
+busy (load 60 on 32 cores), so read only the ratios. The CPU time is the cluster's, without the store's.
+
+| Input | Local glob | Nodes download | Coordinator downloads |
+|---|---|---|---|
+| Parquet, 177 MB: wall time | 1.46, 1.26, 1.62 s | 1.87, 1.63, 1.93 s | 2.28, 2.37, 2.16 s |
+| CPU time | 4.6, 4.1, 4.5 s | 4.5, 4.2, 4.3 s | 4.5, 4.6, 4.6 s |
+| CSV, 340 MB: wall time | 2.23, 2.15, 2.76 s | 1.06, 1.47, 1.02 s | 3.50, 3.09, 2.93 s |
+| CPU time | 5.3, 5.7, 6.1 s | 3.8, 4.0, 3.6 s | 6.7, 6.1, 6.6 s |
+
+Parquet reaches 77% to 84% of the local rate. CSV exceeds it, because the coordinator scans the lines of a local glob.
+
 ## Columns for `read_parquet`
 
 PostgreSQL has no hook between parsing and name resolution, and a function that returns `record` needs a column list.

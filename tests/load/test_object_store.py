@@ -250,6 +250,11 @@ def test_privileges_and_secrecy_of_keys(start_cluster, object_store, monkeypatch
             analyst.execute(statement)
     owner.execute(f"GRANT USAGE ON FOREIGN SERVER {server} TO analyst")
     assert analyst.execute(f"{load}, SERVER {server})").rowcount == 10
+    owner.execute(f"COPY source TO '{url}.parquet' (FORMAT parquet, ON_NODES)")
+    analyst.execute(f"SET mpp.object_store = {server}")
+    pattern = url.replace("{node_index}", "*.parquet")
+    assert analyst.execute(f"SELECT id FROM read_parquet('{pattern}')").rowcount == 10
+    analyst.execute("RESET mpp.object_store")
     assert analyst.execute("SELECT umoptions FROM pg_user_mappings").fetchall() == [(None,)]
     owner.execute("GRANT pg_read_server_files TO analyst")
     assert analyst.execute(f"{load})").rowcount == 10

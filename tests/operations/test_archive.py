@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import threading
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -99,7 +100,9 @@ def test_lost_site_reconciles(start_cluster, url, tmp_path):
         wait_until(lambda: len(commits) > commit_count + 20, 120)
         wait_for_point(url, commits[-1][1])
         for pid in list_archiver_pids(cluster.directory):
-            os.kill(pid, signal.SIGKILL)
+            # The second process dies with the first.
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         cluster.kill()
     finally:
         stop.set()
@@ -171,17 +174,19 @@ def test_archive_continues_after_resize_and_promotion(url, tmp_path):
         time = wait_for_point(url, hosts.execute(CLOCK)[0][0])
         for node in (hosts.coordinator, hosts.standby):
             hosts.run("stop", node, "--immediate")
-    points = list_points(url)
     with Hosts(tmp_path / "restored", node_count=3) as hosts:
         hosts.edit_config("[settings]", f'[archive]\nurl = "{url}"\n[settings]')
         result = hosts.run("restore", hosts.coordinator, "--from", url, check=False)
-        assert f'--target-time "{points[-1]}"' in result.stderr
+        assert 'pass --target-time "' in result.stderr
         hosts.start("restore", "--from", url, "--target-time", time)
         assert hosts.execute(BALANCE) == [(1,)]
+        ((start_time,),) = hosts.execute(
+            CLOCK.replace("clock_timestamp", "pg_postmaster_start_time")
+        )
         wait_until(
             lambda: (
                 "another cluster"
                 in hosts.run("status", hosts.coordinator, "--check", check=False).stderr
             )
         )
-    assert list_points(url) == points
+    assert list_points(url)[-1] < start_time

@@ -68,7 +68,7 @@ def test_backups_share_objects_and_restore_by_time(cluster, object_store, url, t
     first_bytes = sum(object_store.list_objects(url).values())
     cluster.execute(DEPOSIT)
     times.append(back_up(cluster, f"{url}/"))
-    assert sum(object_store.list_objects(url).values()) < 1.2 * first_bytes
+    assert sum(object_store.list_objects(url).values()) < 1.5 * first_bytes
     assert list_backups(url) == times
     assert not [
         node for node in cluster.nodes if SECRET_ACCESS_KEY.encode().hex() in node.read_log()

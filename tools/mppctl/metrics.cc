@@ -124,10 +124,15 @@ void print_metrics(const Options& options) {
   } catch (const PasswordError& error) {
     reason = error.what();
   }
-  if (const auto archive = get_archive_status(config, get_cluster_directory(options))) {
-    print_gauge_header("archive_lag_seconds", "Age of the newest restore point, or Inf.");
-    fmt::print("mpp_archive_lag_seconds {}\n",
-               archive->lag_seconds ? fmt::format("{:.1f}", *archive->lag_seconds) : "+Inf");
+  if (const auto archive = get_archive_status(config, get_cluster_directory(options));
+      archive || is_complete) {
+    print_gauge_header(
+        "archive_lag_seconds",
+        "Age of the newest restore point; Inf if unknown, and NaN without an archive.");
+    fmt::print("mpp_archive_lag_seconds {}\n", !archive ? "NaN"
+                                               : archive->lag_seconds
+                                                   ? fmt::format("{:.1f}", *archive->lag_seconds)
+                                                   : "+Inf");
   }
   if (!is_complete) fmt::print(stderr, "The metrics are incomplete: {}\n", reason);
   print_gauge_header("up", "Whether a coordinator has answered all queries for these metrics.");

@@ -24,7 +24,7 @@ constexpr size_t kReadBytes = 8 * kMaxChunkBytes;
 // chunks after an inserted record stay the same.
 size_t measure_chunk(std::string_view bytes) {
   static const std::array<uint64_t, 256> kByteHashes = [] {
-    // NOLINTNEXTLINE(bugprone-random-generator-seed): all backups must use the same boundaries.
+    // All backups must use the same boundaries.
     std::mt19937_64 generator;
     std::array<uint64_t, 256> hashes{};
     std::ranges::generate(hashes, generator);

@@ -34,7 +34,7 @@ bool try_copy_attributes(const char* source_path, int descriptor) {
   std::string value(XATTR_SIZE_MAX, '\0');
   for (const std::string_view name : absl::StrSplit(names, '\0', absl::SkipEmpty())) {
     if (name == kExportStampName) continue;
-    // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): a zero byte follows each name.
+    // A zero byte follows each name.
     const char* const terminated_name = name.data();
     const ssize_t byte_count = getxattr(source_path, terminated_name, value.data(), value.size());
     if (byte_count < 0 || fsetxattr(descriptor, terminated_name, value.data(), byte_count, 0) != 0)
