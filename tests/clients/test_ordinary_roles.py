@@ -214,6 +214,7 @@ def test_only_reporting_functions_are_callable(analyst):
         "clone_table",
         "fold_view",
         "refuse_hidden_row",
+        "scan_parquet",
     }
 
 
