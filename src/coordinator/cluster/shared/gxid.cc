@@ -28,6 +28,8 @@ struct LoggedGxid {
   uint64_t record_end = 0;
 };
 
+std::atomic<uint64_t> durable_gxid_position = 0;
+
 // Precondition: `xid` is at most 2^31 ids older than `next_xid`, and not newer.
 Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
   return U64FromFullTransactionId(next_xid) -
@@ -76,6 +78,8 @@ bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
   call_postgres([&] { XLogFlush(logged.record_end); });
   if (!replicate(logged.record_end)) return false;
   raise_atomic(durable_gxid, logged.gxid);
+  // The position of log_last_gxid() can be within a record, but only at the end of a page.
+  if (logged.record_end % XLOG_BLCKSZ != 0) raise_atomic(durable_gxid_position, logged.record_end);
   return true;
 }
 
@@ -135,6 +139,8 @@ Gxid try_assign_durable_gxid() {
   const LoggedGxid logged = is_at_stop_limit() ? log_last_gxid() : assign_logged_gxid();
   return flush_gxid(logged, try_replicate_in_dispatcher) ? logged.gxid : kInvalidGxid;
 }
+
+uint64_t get_durable_gxid_position() { return durable_gxid_position; }
 
 Outcome find_outcome(Gxid gxid) {
   return call_postgres([&] {

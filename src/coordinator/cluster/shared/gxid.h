@@ -44,6 +44,9 @@ void prepare_gxid_for_votes();
 // kInvalidGxid if the standby does not confirm the id. At PostgreSQL's stop limit, which VACUUM can
 // end only while the dispatcher runs, uses the last assigned id instead.
 Gxid try_assign_durable_gxid();
+// For any thread of the dispatcher. Returns the end of the last record that the previous function
+// has made durable, or 0. It follows all earlier commits, and is safe to tell a data node.
+uint64_t get_durable_gxid_position();
 // Inserts a WAL record without content into the current transaction, and returns its end.
 uint64_t insert_empty_wal_record();
 
