@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from harness import wait_until
 from harness.explain import count_row_groups, explain, iterate_nodes
 
 # One account has half of the rows, so that its shard has a segment of two blocks.
@@ -144,7 +145,8 @@ def test_cached_blocks_follow_deletions_and_dimensions(oracle):
     def count_scanned_groups():
         return count_row_groups(connection, query)[0]
 
-    all_group_count = count_scanned_groups()
+    # The first query stores no block, and a block has 16 row groups.
+    max_cached_count = count_scanned_groups() - 8
     for change in (
         "SELECT 1",
         "DELETE FROM payments WHERE id = 2",
@@ -153,7 +155,7 @@ def test_cached_blocks_follow_deletions_and_dimensions(oracle):
         oracle.execute(change)
         for _ in range(3):
             oracle.assert_same_result(query)
-        assert count_scanned_groups() <= all_group_count / 2
+        wait_until(lambda: count_scanned_groups() <= max_cached_count)
 
     oracle.execute("BEGIN; DELETE FROM payments WHERE id = 4")
     oracle.assert_same_result(query)
@@ -161,7 +163,7 @@ def test_cached_blocks_follow_deletions_and_dimensions(oracle):
     oracle.assert_same_result(query)
 
     connection.execute("SET mpp.enable_aggregate_cache = off")
-    assert count_scanned_groups() >= all_group_count / 2
+    assert count_scanned_groups() > max_cached_count
     connection.execute("SET mpp.enable_group_join = off")
     assert list_group_join_keys(connection, query) == []
 

@@ -46,12 +46,13 @@ KeySpace::KeySpace(TypeId type_id)
   charge_bytes(sizeof *this);
 }
 
+bool KeySpace::is_full() const {
+  return get_charged_bytes() > get_segment_cache_capacity() / kKeySpacesPerSegmentCache;
+}
+
 bool KeySpace::try_assign_slots(const Vector& flat_keys, uint32_t* slots) const {
   const MutexLock lock(mutex_);
-  if (!interner_ || interner_->get_id_count() > kMaxSlotCount ||
-      get_charged_bytes() > get_segment_cache_capacity() / kKeySpacesPerSegmentCache) {
-    return false;
-  }
+  if (!interner_ || interner_->get_id_count() > kMaxSlotCount || is_full()) return false;
   std::unique_ptr<ValueInterner> interner = std::move(interner_);
   uint32_t next_slot = interner->get_id_count();
   for (uint32_t row = 0; row < flat_keys.row_count; row += kInternedRowCount) {

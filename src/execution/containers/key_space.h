@@ -34,8 +34,9 @@ class KeySpace : public CachedObject {
 
   // Differs from that of any other key space in this process.
   [[nodiscard]] uint64_t get_serial() const { return serial_; }
-  // Writes the slot of each row of `flat_keys`. Returns false, with no effect, if the key space has
-  // its full share of the segment cache.
+  // Returns whether it has its full share of the segment cache, whose capacity varies.
+  [[nodiscard]] bool is_full() const;
+  // Writes the slot of each row of `flat_keys`. Returns false, with no effect, if it is full.
   [[nodiscard]] bool try_assign_slots(const Vector& flat_keys, uint32_t* slots) const;
   // Returns the keys that the chunk has now. Precondition: one of its slots is assigned.
   [[nodiscard]] std::shared_ptr<const Vector> get_chunk_keys(uint32_t chunk_index) const;

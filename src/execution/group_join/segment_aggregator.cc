@@ -5,8 +5,13 @@
 namespace mpp {
 namespace {
 
-// Clearing and transferring the states of this many entries takes as long as hashing one row.
-constexpr uint32_t kEntriesPerHashedRow = 64;
+// Clearing, transferring and reading the states of this many entries takes as long as hashing a
+// row.
+constexpr uint32_t kEntriesPerHashedRow = 2;
+// The same if other segments use the slots, where a hashed group must then go too.
+constexpr uint32_t kEntriesPerInternedRow = 16;
+// Filters may leave far fewer rows than expected, so the first ones are hashed.
+constexpr uint32_t kEntriesPerUnboundRow = 64;
 // Adding the stored states of this many entries takes as long as aggregating one row again.
 constexpr uint32_t kEntriesPerScannedRow = 4;
 
@@ -33,10 +38,30 @@ bool SegmentAggregator::begin_segment(const VisibleSegment& segment, SegmentCurs
   return scan_->definition && column->get_entry_count() <= kBlockRowCount;
 }
 
+void SegmentAggregator::expect_rows(uint32_t max_row_count) {
+  if (key_column_ && max_row_count < key_column_->get_entry_count() /
+                                         (table_.has_reserved_slots() ? kEntriesPerInternedRow
+                                                                      : kEntriesPerHashedRow)) {
+    finish_segment();
+  }
+}
+
 StateArrays SegmentAggregator::make_empty_states() const {
   StateArrays states(table_.get_state_kinds().size(), map_->codes.size());
   states.clear();
   return states;
+}
+
+std::shared_ptr<const SlotMap> SegmentAggregator::find_slot_map(const Vector& entries) const {
+  const KeySpace& key_space = table_.get_key_space();
+  const DerivedObjects& objects = segment_->segment->get_derived_objects();
+  const std::string name =
+      fmt::format("slots {} {}", scan_->scan->columns[scan_->column_index].schema.column_number,
+                  key_space.get_serial());
+  // A cached refusal would outlast a shortage of memory.
+  if (key_space.is_full()) return objects.find_object<SlotMap>(name, {});
+  return objects.get_or_create<SlotMap>(
+      name, {}, [&] { return std::make_shared<SlotMap>(key_space, entries); });
 }
 
 bool SegmentAggregator::try_bind_segment() {
@@ -44,13 +69,9 @@ bool SegmentAggregator::try_bind_segment() {
   // The segment's states, those of an open block, and their copy for the cache.
   constexpr size_t kMaxCopyCount = 3;
   const Vector& entries = *key_column_->get_dictionary();
-  const KeySpace& key_space = table_.get_key_space();
   if (reservation_.resize((scan_->definition ? kMaxCopyCount : 1) * entries.row_count *
                           table_.get_state_kinds().size() * sizeof(int64_t))) {
-    map_ = segment_->segment->get_derived_objects().get_or_create<SlotMap>(
-        fmt::format("slots {} {}", scan_->scan->columns[scan_->column_index].schema.column_number,
-                    key_space.get_serial()),
-        {}, [&] { return std::make_shared<SlotMap>(key_space, entries); });
+    map_ = find_slot_map(entries);
   }
   if (!map_ || !table_.try_reserve_slots(*map_)) {
     map_ = nullptr;
@@ -90,7 +111,7 @@ bool SegmentAggregator::try_add_batch(const Batch& batch) {
   const Aggregation& aggregation = table_.get_aggregation();
   const Vector& key = batch.columns[aggregation.key_indexes[table_.get_key_index()]];
   if (!key_column_ || (!map_ && (unbound_row_count_ += batch.row_count) <
-                                    key_column_->get_entry_count() / kEntriesPerHashedRow)) {
+                                    key_column_->get_entry_count() / kEntriesPerUnboundRow)) {
     return false;
   }
   StateFormats formats;

@@ -38,6 +38,7 @@ class SegmentAggregator final : public BlockConsumer {
   bool try_attach_scan(const ScanOperator& scan) override;
   [[nodiscard]] bool can_defer_filter(const KeyFilter& filter) const override;
   bool begin_segment(const VisibleSegment& segment, SegmentCursor& cursor) override;
+  void expect_rows(uint32_t max_row_count) override;
   bool try_add_cached_block(uint32_t block_index) override;
   void begin_block(uint32_t block_index) override;
   void end_block() override;
@@ -52,6 +53,8 @@ class SegmentAggregator final : public BlockConsumer {
     bool has_all_rows = true;
   };
 
+  // Returns null if the key space has no room for the dictionary's `entries`.
+  [[nodiscard]] std::shared_ptr<const SlotMap> find_slot_map(const Vector& entries) const;
   // Returns whether `map_` is set for the current segment.
   bool try_bind_segment();
   [[nodiscard]] StateArrays make_empty_states() const;

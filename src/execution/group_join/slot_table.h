@@ -47,6 +47,10 @@ class SlotTable {
 
   // Returns false if `map` has no ranges, or if its chunks exceed the memory budget.
   [[nodiscard]] bool try_reserve_slots(const SlotMap& map);
+  [[nodiscard]] bool has_reserved_slots() const {
+    const MutexLock lock(mutex_);
+    return !chunks_.empty();
+  }
   // Returns false, with no effect, unless states with `formats` can be added to all accepted ones.
   [[nodiscard]] bool try_accept_formats(const StateFormats& formats);
   // `states` are indexed by the codes of `map`. Precondition: the previous two calls have

@@ -21,8 +21,10 @@ class BlockConsumer {
   virtual bool try_attach_scan(const ScanOperator& scan) = 0;
   // Returns whether `filter` is from a join above the consumer, which then applies it itself.
   [[nodiscard]] virtual bool can_defer_filter(const KeyFilter& filter) const = 0;
-  // Returns whether it needs the next two calls for the complete blocks of the cursor's segment.
+  // Returns whether it needs to be told of the complete blocks of the cursor's segment.
   virtual bool begin_segment(const VisibleSegment& segment, SegmentCursor& cursor) = 0;
+  // Follows begin_segment() unless that segment is pruned.
+  virtual void expect_rows(uint32_t max_row_count) = 0;
   // Returns true if it has the aggregates of a complete block, which the scan then skips.
   virtual bool try_add_cached_block(uint32_t block_index) = 0;
   // The rows up to the next end_block() are those of this complete block.

@@ -290,6 +290,12 @@ bool RowGroupSelector::begin_segment() {
     }
   }
   if (!candidate_positions_) segment_->visible->segment->count_scan();
+  if (consumer_ != nullptr) {
+    consumer_->expect_rows(
+        kRowGroupRowCount *
+        std::ranges::count_if(std::views::iota(0U, cursor_.get_group_count()),
+                              [this](uint32_t group) { return !is_group_pruned(group); }));
+  }
   return !candidate_positions_ || !candidate_positions_->empty();
 }
 
