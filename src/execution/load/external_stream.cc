@@ -125,9 +125,9 @@ uint64_t ExternalStream::open_input() {
     throw Error(
         sqlstate::kObjectNotInPrerequisiteState,
         fmt::format("file \"{}\" on data node \"{}\" is one of {} exported files, but "
-                    "there are {} data nodes",
+                    "the statement reads only {}",
                     source_.text, source_.node_name, stamp.file_count, source_.source_count),
-        "", "Load each file without ON_NODES, or use FROM PROGRAM to choose the files.");
+        "", "If every node can open the files, use PARTS. Otherwise load each without ON_NODES.");
   }
   return stamp.export_id;
 }
