@@ -25,6 +25,13 @@ def make_parser() -> argparse.ArgumentParser:
     table.set_defaults(run=print_table)
     table.add_argument("phase_path", type=Path)
     table.add_argument("sample_paths", type=Path, nargs="+", help="one file for each machine")
+    table.add_argument(
+        "--tunnel-threads",
+        dest="tunnel_groups",
+        nargs="*",
+        default=(),
+        help="other threads that count as sending",
+    )
     return parser
 
 

@@ -1,5 +1,6 @@
 """Reads a machine's cumulative counters from /proc."""
 
+import glob
 import json
 import os
 import re
@@ -48,7 +49,8 @@ class ThreadTotals:
 
     def update_totals(self) -> None:
         previous, self._last_counters = self._last_counters, {}
-        for directory in Path("/proc").glob("[0-9]*/task/*"):
+        # Path.glob() fails if a process ends meanwhile.
+        for directory in map(Path, glob.glob("/proc/[0-9]*/task/*")):
             with suppress(OSError):
                 name, counters = read_thread(directory)
                 self._last_counters[directory.name] = counters

@@ -5,7 +5,7 @@ import json
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,7 @@ Shares = dict[str, float]
 
 DATA_ROLE = "data"
 EXECUTOR_GROUP = "mpp executor"
-SENDING_GROUPS = ("mpp network", "mpp-send", "ksoftirqd", "tunnel", "tunnel-io")
+SENDING_GROUPS = ("mpp network", "mpp-send", "ksoftirqd")
 WAITING_STATES = ("idle", "iowait", "steal")
 # A machine has finished a phase when it has used this share of the phase's CPU time.
 FINISHED_SHARE = 0.95
@@ -88,11 +88,11 @@ def format_largest(shares: Shares) -> str:
     return ", ".join(f"{name} {value:.0f}" for name, value in largest if value >= 1)
 
 
-def format_summary(usages: list[Usage]) -> list[str]:
+def format_summary(usages: list[Usage], tunnel_groups: Sequence[str]) -> list[str]:
     states = compute_means(usage.states for usage in usages)
     cpu = compute_means(usage.cpu for usage in usages)
     executor = cpu.get(EXECUTOR_GROUP, 0)
-    sending = sum(cpu.get(group, 0) for group in SENDING_GROUPS)
+    sending = sum(cpu.get(group, 0) for group in (*SENDING_GROUPS, *tunnel_groups))
     other = max(100 - executor - sending - sum(states[state] for state in WAITING_STATES), 0)
     finish_times = sorted(usage.finish_seconds for usage in usages)
     idle_shares = [usage.states["idle"] for usage in usages]
@@ -124,7 +124,9 @@ def print_rows(header: list[str], rows: list[list[str]]) -> None:
     print()
 
 
-def print_table(phase_path: Path, sample_paths: list[Path]) -> None:
+def print_table(
+    phase_path: Path, sample_paths: list[Path], tunnel_groups: Sequence[str] = ()
+) -> None:
     """Prints where the time went in each phase."""
     machines = [samples for path in sample_paths if (samples := read_samples(path))]
     summaries, details = [], []
@@ -135,7 +137,9 @@ def print_table(phase_path: Path, sample_paths: list[Path]) -> None:
                 usages_by_role[samples[0]["role"]].append(usage)
         for role, usages in sorted(usages_by_role.items(), key=lambda item: item[0] != DATA_ROLE):
             label = [name, f"{len(usages)} {role}"]
-            summaries.append([*label, f"{end_time - start_time:.0f}", *format_summary(usages)])
+            summaries.append(
+                [*label, f"{end_time - start_time:.0f}", *format_summary(usages, tunnel_groups)]
+            )
             details.append([*label, *format_details(usages)])
     print("Shares are means over the machines, in percent of their cores.\n")
     shares = ["Executor", "Other computing", "Sending", "Stolen", "Disk wait", "Idle"]
