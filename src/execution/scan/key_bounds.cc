@@ -61,6 +61,12 @@ void KeyBoundsFinder::add_selected_rows() {
       return;
     }
   }
+  // Many rows of a column with a dictionary usually span most of its range.
+  if (column != nullptr && column->has_dictionary() &&
+      selection_.get_row_count() > kRowGroupRowCount / 8) {
+    bounds_ = unite_ranges(bounds_, column->get_dictionary()->range.value_or(kFullRange));
+    return;
+  }
   ColumnCollector collector(cursor.get_column(column_index_).schema.type.id,
                             selection_.get_row_count() + 64);
   cursor.read_group(column_index_, group_index, selection_, collector);
