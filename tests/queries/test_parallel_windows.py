@@ -17,7 +17,7 @@ def cluster(start_module_cluster):
 def create_events(oracle, row_count):
     oracle.execute(f"""
         CREATE TABLE events AS
-        SELECT id, CASE WHEN id % 10 < 8 THEN NULL ELSE id % 50 END AS account,
+        SELECT id, CASE WHEN id % 99991 = 0 THEN -1 WHEN id % 10 > 7 THEN id % 50 END AS account,
                nullif(id % 3, 1) AS kind,
                nullif(id * 13 % 31, 7) / 4.0 AS amount, id::int8 * 7919 % 1009 AS step,
                nullif(id * 17 % 101, 3) / 7::float8 AS ratio
@@ -39,22 +39,30 @@ def test_rows_are_numbered_without_a_gather(oracle):
 
 
 @pytest.mark.parametrize(
-    ("call", "is_rewritten"),
+    ("window", "functions", "is_rewritten"),
     [
-        ("sum(amount) OVER (PARTITION BY kind)", True),
-        ("count(ratio) FILTER (WHERE step > 9) OVER (PARTITION BY kind, account)", True),
-        ("row_number() OVER (PARTITION BY account ORDER BY step, id)", True),
-        ("rank() OVER (PARTITION BY account ORDER BY step DESC)", True),
-        ("sum(amount) OVER (PARTITION BY account ORDER BY step)", True),
-        ("lag(step, 2) OVER (PARTITION BY account ORDER BY id)", None),
-        ("dense_rank() OVER (PARTITION BY step ORDER BY amount)", False),
+        ("PARTITION BY kind", ["sum(amount)"], True),
+        ("PARTITION BY kind, account", ["count(ratio) FILTER (WHERE step > 9)"], True),
+        ("PARTITION BY account ORDER BY step, id", ["row_number()", "ntile(7)"], True),
+        (
+            "PARTITION BY account ORDER BY step DESC",
+            ["rank()", "dense_rank()", "percent_rank()", "cume_dist()", "sum(amount)"],
+            True,
+        ),
+        (
+            "PARTITION BY account ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING",
+            ["lag(step, 2)", "lead(step)", "sum(amount)"],
+            True,
+        ),
+        ("PARTITION BY step ORDER BY amount", ["dense_rank()"], False),
     ],
 )
-def test_large_partitions(oracle, call, is_rewritten):
+def test_large_partitions(oracle, window, functions, is_rewritten):
     create_events(oracle, 400_000)
-    query = f"""SELECT count(value), sum(value::numeric * id)
-                FROM (SELECT id, {call} AS value FROM events) AS t"""
-    assert is_rewritten in (None, "Shared" in explain(oracle, query))
+    calls = ", ".join(f"{name} OVER w AS v{index}" for index, name in enumerate(functions))
+    sums = ", ".join(f"sum(v{index}::numeric * id)" for index in range(len(functions)))
+    query = f"SELECT {sums} FROM (SELECT id, {calls} FROM events WINDOW w AS ({window})) AS t"
+    assert ("Shared" in explain(oracle, query)) == is_rewritten
     oracle.assert_same_result(query)
 
 
