@@ -11,7 +11,7 @@ from history.machines import get_host, start_machines
 from history.network import Network
 
 # The timeout leaves slack for an overloaded machine. SilenceTimerTest covers its boundary.
-SETTINGS = {"mpp.peer_timeout": "20s", "mpp.slow_flush_latency": 0}
+SETTINGS = {"mpp.peer_timeout": "60s", "mpp.slow_flush_latency": 0}
 LINE_COUNT = 200_000
 
 
