@@ -38,3 +38,18 @@ Four nodes without mirrors, 16 million rows, and SeaweedFS on the same busy mach
 | A point without changes | 1.7 s | 34 kB | 18 ms |
 | A point after 100,000 new rows | 1.8 s | 1.1 MB | 12 ms |
 | Restore of the files | 4.1 s, or 60 MB/s | | |
+
+Under the main job's default writes, with 3 analysts, 2 million shipments and 4 mirrored nodes, for 115 s (one run, same machine):
+
+| Measure | Result |
+|---|---|
+| Uploaded by four points | 1.7, 3.2, 5.0 and 6.2 MB |
+| The data nodes' WAL for one replica in that time | 137 MB |
+| CPU time of the archiver and its `pg_basebackup` | 5.0 of the cluster's 260 s. The servers' share of the work was not separated |
+| Commits paused | 10 to 15 ms for each point |
+| Lost when all servers were killed and their disks deleted | 7.9 s. The restored row count was the source's at the point's time |
+| Restore of 156 MB, until the cluster answered | 6.6 s |
+
+The points grew because the small batches were still stored in records, which merges rewrite; no new segment file appeared in so short a run.
+The effect on the report rate, and the cost at full size, were not measured. All records pass the coordinator's machine for each point,
+which is the first limit to expect with many nodes.

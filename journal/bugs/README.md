@@ -172,6 +172,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [EXPLAIN printed the result of a view's stable function](explain_prints_function_result.md)
 - [EXPLAIN printed values of hidden rows](explain_prints_hidden_values.md)
 - [An import loaded a part of an export, or files of two exports](export_after_shrink.md)
+- [An export changed a file's group](export_changes_file_access.md)
 - [An export's program saw a normal end of partial input](export_program_sees_end.md)
 - [An export to a write-only directory failed](export_unreadable_directory.md)
 - [An import omits a removed node's file if the export has no stamps](export_without_stamps_after_shrink.md)
@@ -348,6 +349,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [An integer or `money` column refused a very large or small Parquet float](parquet_float_has_an_exponent.md)
 - [A Parquet footer of 6 MB took 2.1 GB](parquet_footer_exceeds_memory_limit.md)
 - [INT96 timestamps were truncated](parquet_int96_is_truncated.md)
+- [A Parquet integer was rounded in a float column](parquet_integer_rounded.md)
 - [Parquet values were converted by the column's type alone](parquet_logical_types_ignored.md)
 - [A damaged nested dictionary crashed the coordinator](parquet_nested_dictionary_crashes.md)
 - [Numbers from files changed in `money` and float columns](parquet_numbers_changed.md)
@@ -417,6 +419,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [A recovered shard kept the rows of a dropped table](recovered_shard_keeps_dropped_table.md)
 - [recover-shard advised a command that it then refused](recovery_advises_refused_command.md)
 - [recover-shard lost more than it had announced](recovery_loses_more_than_announced.md)
+- [`**` loaded the files of one depth](recursive_glob_omits_files.md)
 - [A write with a foreign key failed with 53400 under temp_file_limit](reference_spill_exceeds_file_limit.md)
 - [A role could make another role's UNLOGGED table logged](references_privilege_makes_table_logged.md)
 - [`COPY` and `REFRESH` fail with 40001 after they wait for a rewrite](refresh_fails_waiting_statement.md)
@@ -637,6 +640,7 @@ others, are the [known issues](../../README.md#known-issues).
 - [Upserts from two tables deadlocked](upsert_with_sequence_deadlocks.md)
 - [An upsert into a table with two keys kept later rows](upsert_with_two_keys_loses_order.md)
 - [An upsert reported updated rows as inserted](upsert_xmax_after_trigger.md)
+- [A backup to a URL stayed on the coordinator](url_taken_for_local_path.md)
 - [User operator classes of built-in types were missing on the nodes](user_operator_class_builtin_type.md)
 - [A key AT TIME ZONE 'UTC' was wrong in the zone 'UTC+3'](utc_key_in_posix_zone.md)
 - [VACUUM failed although each shard had a replica](vacuum_fails_beside_replicas.md)
