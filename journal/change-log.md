@@ -43,3 +43,41 @@ These were measured with a prototype before the design was chosen, in core-ms on
 
 ## Measurements
 
+All clusters were processes on one machine, with mirrors, TLS and one executor thread per node.
+
+**The cost of a small report.** Four sessions ran the seven reports from small views beside the main job's default writes, on 500,000
+shipments with `mpp.force_view_rewrite`. The net cost is the whole cluster's CPU time, less that of an interval with only the writes and
+maintenance. The machine had 32 otherwise idle cores, and the two commits alternated three times, for 8 s each. All 3,592 compared reports
+equalled the base tables in the same snapshot.
+
+| | 8 nodes, before | After | 64 nodes, before | After |
+|---|---|---|---|---|
+| **Core-ms per report** | 8.0; 7.1; 7.2 | **2.7; 2.6; 3.1** | 53; 52; 52 | **3.7; 3.4; 3.5** |
+| Of those, the session (median) | 1.6 | 1.3 | 3.0 | 1.5 |
+| The dispatcher | 0.54 | 0.20 | 3.3 | 0.23 |
+| All nodes | 5.0 | 1.2 | 46 | 1.8 |
+| The coordinator's kB per report | 36 | 7.7 | 302 | 16 |
+| Writes, maintenance and idle work, core-ms a second | 288; 272; 258 | 323; 249; 325 | 2,036; 1,566; 1,647 | 1,271; 1,366; 1,286 |
+
+The growth from 8 to 64 nodes fell from 6.6 to 7.2 times to between 1.15 and 1.38 times. The log, the replication and the shared joins were not
+measured separately; the prototype's figures above show that neither of the first two suffices alone.
+
+**The cost to writers.** Four nodes had the benchmark's copies and views, with `mpp.change_log_size` at 0 and at 32 MB, on a busy machine. The
+figures are the cluster's core-ms per statement in three alternating rounds. Only the `DELETE` differs beyond the noise, because it
+did not read those rows before.
+
+| Statement | Without the log | With it |
+|---|---|---|
+| A two-row correction | 5.2; 5.8; 6.1 | 5.6; 5.2; 4.3 |
+| `COPY` of 1,000 rows | 19; 20; 26 | 21; 19; 34 |
+| `UPDATE` of about 12,000 scattered rows | 93; 99; 184 | 96; 103; 236 |
+| `DELETE` of about 1,200 scattered rows | 19; 32; 67 | 38; 53; 56 |
+
+## What stands in the way
+
+- **The session** takes 1.3 to 1.5 ms. Its profile is flat: parsing 9%, the planner hook 12%, the lookup of views 12%, matching 15%, other optimization
+  and binding 15%, and the run 19%. Only a cache of plans across literals can halve that. On the nodes, the log's own code has under 5% of the time.
+- **A view that joins two distributed tables** still asks all nodes once per commit. At 200 commits a second that is once per report, as before. The extension of its groups
+  should ask only the nodes of the changed keys.
+- **Groups have at most 262,144 rows.** A correction that is scattered over a larger part of a view leaves each report with its own change scan until the advance.
+- **Not measured:** a node whose data exceeds its memory, the p99 during a large correction, and the merges of replicated views at 1 TB, which the leader of the replicated shard sends to every node.

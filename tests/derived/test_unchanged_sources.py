@@ -114,3 +114,26 @@ def test_write_through_a_former_parent_is_read(connection, write):
         ALTER TABLE parent ATTACH PARTITION stores DEFAULT; {write};
         ALTER TABLE parent DETACH PARTITION stores""")
     assert check_view(connection) != previous_rows
+
+
+def test_terms_are_omitted_after_a_restart_without_writes(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"mpp.view_advance_interval": "100ms"})
+    with cluster.connect() as connection:
+        create_view(connection)
+        for index in range(3):
+            connection.execute(
+                f"CREATE MATERIALIZED VIEW v{index} WITH (mpp.incremental) AS {REPORT}"
+            )
+    cluster.stop()
+    cluster.start()
+    with cluster.connect(options="-c mpp.force_view_rewrite=on") as connection:
+        # No query of a view precedes the first advances.
+        query = """SELECT max(base_age) < now() - pg_postmaster_start_time()
+                   FROM mpp.incremental_views"""
+        wait_until(lambda: connection.execute(query).fetchone()[0])
+
+        def are_terms_omitted(name):
+            plan = [line for (line,) in connection.execute(f"EXPLAIN TABLE {name}")]
+            return not any("Change Scan" in line for line in plan)
+
+        wait_until(lambda: all(map(are_terms_omitted, ("v", "v0", "v1", "v2"))))

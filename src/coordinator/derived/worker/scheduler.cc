@@ -8,6 +8,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/derived/worker/maintenance_tasks.h"
 #include "coordinator/derived/worker/task_queue.h"
 #include "coordinator/derived/worker/worker_process.h"
@@ -212,6 +213,9 @@ class TableSchedule {
 
 void run_scheduler() {
   const Clock::time_point start_time = Clock::now();
+  // The first call since the server's start fixes the initial horizon. The bases of the first
+  // advances must be above it, because no later ones follow without a commit.
+  get_write_horizon(0);
   std::map<Oid, TableSchedule> schedules;
   // The first listing has requested a successor; see note_derived_tables_exist().
   while (!must_release_worker_slot(start_time)) {
