@@ -41,7 +41,7 @@ The profiles were flat, because each row passed the same few steps many times:
 | A cache of recent keys, by dictionary codes (with the previous change) | `weekly_active_users` | 993; 664 | 1,164; 483 |
 | | `patient_years` | 2,559; 1,660 | 4,454; 2,919 |
 | A branch per `DISTINCT` argument | `monthly_patients` | 3,320; 1,076 | 2,708; 869 |
-| Exchange buffers of 8 MB for shared dictionaries, and of 40 kB per receiver otherwise | `page_peak_days` | 3,077; 2,162 | |
+| Exchange buffers of 8 MB for shared dictionaries, and of 40 kB per receiver for narrow rows | `page_peak_days` | 3,077; 2,162 | |
 | Threads share the ids of dictionary entries; blocks come from slabs | `returning_readers` | | 1,725; 1,220 |
 | Partitioning by the interned key, which the next aggregation groups by | `page_peak_days` | | 1,620; 1,184 |
 | No filter from a whole table into another join's build side, and a row limit of the join cache that grows with its size | `patient_years` | | 2,535; 1,802 |
@@ -50,6 +50,21 @@ One more change concerns the main job at full size, where a node has 1.7 million
 were appended and sorted only for the first million rows; a hash table was then built, and at once replaced by partitions. Eight nodes
 with 1.7 million such rows each, and Zipf keys from 16 million, took 797, 789 and 849 ms on release 0.3.1, and alternately 332, 342 and 369 ms now.
 The twelve reports on 24 million rows did not change: 25 against 26 ms.
+
+## Result
+
+Geometric means of the 18 reports, each alone. The systems took turns for each run.
+
+| Series | System | CPU ms | Elapsed ms |
+|---|---|---|---|
+| One warm run; load average 40 | Release 0.3.1, 8 nodes | 1,980 | 326 |
+| | Now, 8 nodes | 1,185 | 199 |
+| Fastest of three warm runs; load average 53 | DuckDB 2.0.1, 8 threads | 1,734 | 348 |
+| | Now, 8 nodes | 1,013: 1.7x | 181: 1.9x |
+| | Now, one node of 8 threads | 720: 2.4x | 153: 2.3x |
+
+The target of 4x is missed in both layouts. By CPU time, `daily_reach` is slower than DuckDB on one node (0.95x), and `returning_readers`
+is about equal on 8 nodes.
 
 ## Idle executors on one node
 

@@ -35,6 +35,20 @@ def test_random_groupings_are_grouped_again(oracle):
             GROUP BY 1""")
 
 
+def test_random_distinct_arguments(oracle):
+    create_visits(oracle)
+    generator = random.Random(2)
+    for _ in range(6):
+        keys = generator.sample(["day", "kind", "amount", "i % 3"], generator.randint(0, 2))
+        calls = [
+            f"count(DISTINCT {argument}) FILTER (WHERE {generator.choice(CONDITIONS)})"
+            for argument in generator.sample([*KEYS, "amount"], generator.randint(2, 3))
+        ]
+        calls += generator.sample(AGGREGATES, generator.randint(0, 2))
+        query = f"SELECT {', '.join(keys + calls)} FROM visits GROUP BY {', '.join(keys) or '()'}"
+        oracle.assert_same_result(query)
+
+
 @pytest.mark.parametrize("setting", ["on", "off"])
 def test_several_distinct_arguments(oracle, setting):
     create_visits(oracle)
