@@ -103,6 +103,10 @@ def test_expiry_removes_only_what_is_unused(cluster, object_store, url, tmp_path
     with restore_backup(url, tmp_path / "restored") as restored:
         assert restored.fetch_value(BALANCE) == 1
         assert restored.execute(NOTES) == cluster.execute(NOTES)
+    object_store.delete_object(*object_store.list_objects(f"{url}/points"))
+    error = get_mppctl_error("expire-backups", "--from", url, "--keep-days", 0)
+    assert "no complete backup" in error
+    assert list_segments(object_store, url)
 
 
 def test_expiry_keeps_the_objects_of_a_running_backup(cluster, url, store_proxy, monkeypatch):

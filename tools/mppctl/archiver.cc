@@ -197,6 +197,12 @@ std::optional<ArchiveStatus> get_archive_status(const ClusterConfig& config,
       status.lag_seconds = absl::ToDoubleSeconds(absl::Now() - get_point_time(names.back()));
       if (*status.lag_seconds > std::max(kMaxLagSeconds, 2 * config.archive.interval_seconds))
         status.problem = fmt::format("the archive lags by {:.0f} s", *status.lag_seconds);
+      // A restore would take that point for the newest.
+      if (*status.lag_seconds < -kMaxLagSeconds) {
+        status.problem = fmt::format(
+            "the restore point \"{}{}\" is in the future; correct the clock, and delete it",
+            kPointDirectory, names.back());
+      }
     }
   } catch (const std::exception& error) {
     status.problem = fmt::format("the archive cannot be read: {}", error.what());

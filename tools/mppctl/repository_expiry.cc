@@ -64,6 +64,8 @@ void expire_points(const Repository& repository, absl::Time cutoff) {
   std::erase_if(kept_points, [&](const std::string& name) {
     return std::ranges::binary_search(expired_points, name);
   });
+  // With an empty listing, as of a mistyped or half-copied URL, every object would look unused.
+  if (kept_points.empty()) throw_error("\"{}\" has no complete backup", repository.get_url());
   const std::set<std::string> needed_objects = list_needed_objects(repository, kept_points);
   const RE2 object_name(R"(([0-9a-f]{18})-[0-9a-f]{64}(?:\.zst)?)");
   std::erase_if(objects, [&](const std::string& name) {
