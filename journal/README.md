@@ -97,6 +97,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Grouping by integer codes](aggregation.md)
 - [Aggregations that outgrow the cache](partitioned-aggregation.md)
 - [Range aggregation over sorted runs](range-aggregation.md)
+- [Grouping by the distribution key](group-join.md)
 - [string_agg and array_agg on the data nodes](list-aggregates.md)
 - [Text, uuid and sparse keys](wide-keys.md)
 - [Groupings with millions of groups](large-groupings.md)
