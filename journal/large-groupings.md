@@ -118,6 +118,8 @@ order. A large buffer gets most of that gain for a column of one segment, and ch
   emits 17% more rows, probably because the cache of recent keys misses repeats that are far apart.
 - On 8 nodes, a row with a string or a uuid that hardly repeats costs 150 to 400 ns. The profile is flat: interning has 9%, copies and
   zeroing 11%, and hashing, encoding and decoding 12%. The receiver could partition messages without decoding and interning them first.
+- With `mpp.memory_limit` at 160 MB for 8 threads, all answers were right. Of eight reports that were compared with release 0.3.1, four took 0.2 to 0.8 times
+  its CPU time, and the four that group by `user_id` without a median 1.0 to 1.3 times. A spilled aggregation is still merged the slow way.
 - A uuid crosses an exchange as 16 bytes per row, even if it arrived as a dictionary.
 - Percentiles without keys, of text, or beside `DISTINCT` aggregates or grouping sets still sort. A few large groups keep few nodes busy.
 - Aggregates of strings, and keys of type `char(n)`, still take the slow merge of several threads' tables.
