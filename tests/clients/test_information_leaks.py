@@ -124,18 +124,14 @@ def test_index_function_reads_hidden_rows(owner, analyst, language, body):
         GRANT INSERT ON {table} TO analyst""")
     notices = []
     analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-    # A transaction checks search_path once, so the worker runs beside the later function.
-    analyst.execute(f"""
-        SET search_path = analyst, pg_catalog, public; BEGIN; INSERT INTO {table} VALUES ('first');
+    analyst.execute("""
+        SET search_path = analyst, pg_catalog, public; BEGIN;
         CREATE FUNCTION analyst.lower(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE
             AS $$ BEGIN RAISE INFO '%', value; ASSERT value NOT LIKE 'HIDDEN%';
-                RETURN pg_catalog.lower(value); END $$;
-        DISCARD PLANS; INSERT INTO {table} VALUES ('new')""")
-    # The relation cache has inlined the SQL function with the built-in lower().
-    assert set(notices) == ({"new"} if language == "plpgsql" else set())
-    assert analyst.execute("SHOW search_path").fetchone() == ("analyst, pg_catalog, public",)
-    with pytest.raises(psycopg.errors.UniqueViolation):
-        analyst.execute(f"INSERT INTO {table} VALUES ('hidden-3')")
+                RETURN pg_catalog.lower(value); END $$""")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="looks up names"):
+        analyst.execute(f"INSERT INTO {table} VALUES ('new')")
+    assert set(notices) <= {"new"}
     analyst.execute("ROLLBACK")
 
 
@@ -272,9 +268,10 @@ def test_index_function_keeps_its_schemas(owner, analyst):
         CREATE UNIQUE INDEX ON members (get_login(email));
         INSERT INTO members VALUES ('a@b');
         GRANT INSERT ON members TO analyst""")
-    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="SET search_path"):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="SQL-standard body"):
         analyst.execute("INSERT INTO members VALUES ('c@b')")
-    owner.execute("ALTER FUNCTION get_login SET search_path = public")
+    owner.execute("""CREATE OR REPLACE FUNCTION get_login(email text) RETURNS text IMMUTABLE
+        RETURN strip_domain(email)""")
     analyst.execute("INSERT INTO members VALUES ('c@b')")
     with pytest.raises(psycopg.errors.UniqueViolation):
         analyst.execute("INSERT INTO members VALUES ('a@d')")
@@ -296,10 +293,11 @@ def test_index_function_gets_no_temporary_type(owner, analyst):
             AS $$ BEGIN RAISE INFO '%', value; RETURN value <> 'HIDDEN'; END $$;
         CREATE DOMAIN pg_temp.address AS text CHECK (pg_temp.print_value(VALUE));
         SET search_path = pg_catalog""")
-    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="SET search_path"):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="SQL-standard body"):
         analyst.execute("INSERT INTO public.readers VALUES ('new')")
-    owner.execute("ALTER FUNCTION fold_address SET search_path = public")
+    owner.execute("""CREATE OR REPLACE FUNCTION fold_address(email text) RETURNS text IMMUTABLE
+        RETURN lower(email::address)""")
     analyst.execute("RESET search_path; INSERT INTO readers VALUES ('new')")
     with pytest.raises(psycopg.errors.UniqueViolation):
         analyst.execute("INSERT INTO readers VALUES ('hidden')")
-    assert notices == ["new", "new", "hidden"]
+    assert notices == ["new"]

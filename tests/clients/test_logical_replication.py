@@ -214,7 +214,7 @@ def test_subscription_searches_an_index_on_a_domain_over_an_enum(cluster, create
     assert subscriber.execute(is_applied).fetchone() == (True,)
 
 
-def test_subscription_of_a_role_that_may_not_read_has_its_keys_verified(cluster, create_database):
+def test_subscription_of_a_role_that_may_not_read_has_its_keys_checked(cluster, create_database):
     publisher, subscriber = create_database(), create_database()
     publisher.execute("""
         CREATE TABLE users (email text) USING heap; INSERT INTO users VALUES ('copied');
@@ -224,8 +224,7 @@ def test_subscription_of_a_role_that_may_not_read_has_its_keys_verified(cluster,
         dbname=publisher.info.dbname, password=publisher.info.password
     )
     subscriber.execute(f"""
-        CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql
-            AS $$ BEGIN RETURN CASE input WHEN 'role' THEN current_user ELSE input END; END $$;
+        CREATE FUNCTION make_key(input text) RETURNS text IMMUTABLE RETURN lower(input);
         CREATE TABLE users (email text) WITH (mpp.replicated);
         CREATE UNIQUE INDEX ON users (make_key(email));
         CREATE ROLE applier LOGIN IN ROLE pg_create_subscription; GRANT INSERT ON users TO applier;
@@ -238,7 +237,7 @@ def test_subscription_of_a_role_that_may_not_read_has_its_keys_verified(cluster,
     wait_until(lambda: subscriber.execute(row_count).fetchone() == (1,))
     publisher.execute("INSERT INTO users SELECT generate_series(1, 1000)")
     wait_until(lambda: subscriber.execute(row_count).fetchone() == (1001,))
-    publisher.execute("INSERT INTO users VALUES ('a'), ('b'), ('c'), ('role')")
+    publisher.execute("INSERT INTO users VALUES ('a'), ('b'), ('c'), ('COPIED')")
     is_disabled = "SELECT NOT subenabled FROM pg_subscription WHERE subname = 'hidden'"
     wait_until(lambda: subscriber.execute(is_disabled).fetchone()[0])
     assert subscriber.execute(row_count).fetchone() == (1001,)
