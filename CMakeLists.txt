@@ -124,7 +124,7 @@ set_target_properties(pg_mpp PROPERTIES PREFIX "")
 
 # A session loads this module, and Arrow's libraries with it, at its first Parquet or compressed file.
 add_layer(formats MODULE Parquet::parquet_shared PkgConfig::THRIFT ICU::uc nlohmann_json::nlohmann_json
-          fmt::fmt absl::strings absl::time)
+          fmt::fmt absl::leak_check absl::strings absl::time)
 target_include_directories(mpp_formats PRIVATE src)
 target_link_options(mpp_formats PRIVATE LINKER:--as-needed)
 set_target_properties(mpp_formats PROPERTIES PREFIX "" OUTPUT_NAME pg_mpp_arrow)
