@@ -8,7 +8,11 @@ import psycopg
 import pytest
 
 from harness import run_mppctl, wait_until
-from harness.derived_storage import check_stored_rows, list_read_derived_tables
+from harness.derived_storage import (
+    check_stored_rows,
+    list_read_derived_tables,
+    wait_for_older_transactions,
+)
 from harness.explain import explain, find_nodes, iterate_nodes
 from harness.view_oracle import ViewOracle
 
@@ -62,6 +66,7 @@ def create_tables(executor, layout="hashed"):
         INSERT INTO stores SELECT n, n % 3 FROM generate_series(0, 9) n;
         INSERT INTO sales SELECT n, n % 10, n / 4.0, n % 2 FROM generate_series(1, 1000) n;
         ANALYZE sales, stores""")
+    wait_for_older_transactions(executor.mpp if isinstance(executor, ViewOracle) else executor)
 
 
 def create_view(connection):
@@ -204,6 +209,7 @@ def test_reports_share_the_join_with_a_distributed_table(connection, connect):
     query = "SELECT reason, count(*), sum(amount) FROM sales JOIN claims USING (id) GROUP BY 1"
     connection.execute("""CREATE TABLE claims (id integer, reason integer);
                           INSERT INTO claims SELECT n * 3, n % 4 FROM generate_series(1, 300) n""")
+    wait_for_older_transactions(connection)
     connection.execute(f"CREATE MATERIALIZED VIEW v WITH (mpp.incremental) AS {query}")
     sessions = [connection, connect()]
     for session in sessions:
@@ -289,6 +295,7 @@ def test_new_view_of_a_new_column(connection):
     create_view(connection)
     update_rows(connection)
     connection.execute("ALTER TABLE sales ADD tax integer DEFAULT 3")
+    wait_for_older_transactions(connection)
     query = "SELECT store_id, sum(tax) FROM sales GROUP BY 1"
     connection.execute(f"CREATE MATERIALIZED VIEW taxes WITH (mpp.incremental) AS {query}")
     # The deleted versions are in segments that lack the column.
@@ -371,6 +378,7 @@ def test_report_needs_only_one_node(start_cluster):
     connection.execute("SET mpp.force_view_rewrite = on")
     for node in cluster.data_nodes[1:]:
         cluster.stop(node, is_immediate=True)
+    wait_until(lambda: len(cluster.execute("SELECT name FROM mpp.nodes WHERE state = 'up'")) == 1)
     assert sorted(connection.execute(REPORT)) == expected
 
 

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from harness.derived_storage import wait_for_older_transactions
 from harness.explain import (
     count_row_groups,
     explain,
@@ -157,6 +158,8 @@ def test_a_lookup_reads_few_row_groups_if_keys_share_a_prefix(connection):
 def test_choice_by_cost(oracle):
     create_orders(oracle)
     connection = oracle.mpp
+    wait_for_older_transactions(connection)
+    connection.execute("SELECT mpp.advance_view('by_account')")
     set_estimated_row_counts(connection, {"orders": 1e8, "accounts": 2e7})
     for query in (JOIN_QUERY, "SELECT count(DISTINCT account_id) FROM orders"):
         assert get_property(connection, query) == "by_account"

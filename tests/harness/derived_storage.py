@@ -44,6 +44,13 @@ def check_no_orphans(connection: Connection) -> None:
     wait_until(lambda: not connection.execute(query).fetchall())
 
 
+def wait_for_older_transactions(connection: Connection) -> None:
+    """Lets the change log cover a new base: a worker's older transaction might be a writer."""
+    ((xid,),) = connection.execute("SELECT pg_current_xact_id()::text")
+    query = "SELECT WHERE pg_snapshot_xmin(pg_current_snapshot()) > %s::xid8"
+    wait_until(lambda: connection.execute(query, [xid]).rowcount == 1)
+
+
 def list_read_derived_tables(connection: Connection, query: str) -> list[str]:
     """Returns the names of the copies and views in the plan of `query`."""
     nodes = iterate_nodes(explain(connection, query))
