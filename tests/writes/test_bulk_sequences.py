@@ -1,5 +1,6 @@
 """An upsert or MERGE with a serial or identity default is a bulk modification."""
 
+import psycopg
 import pytest
 
 UPSERT = """INSERT INTO target (key, amount) SELECT key, amount FROM source
@@ -41,3 +42,43 @@ def test_ordered_source_keeps_its_order(connection):
     assert connection.execute(
         "SELECT DISTINCT id - key FROM target WHERE key > 4000"
     ).fetchall() == [(2000,)]
+
+
+@pytest.mark.parametrize("statement", [UPSERT, MERGE], ids=["upsert", "merge"])
+@pytest.mark.parametrize("options", ["", "WITH (mpp.replicated)"])
+def test_each_use_sees_one_value(connection, statement, options):
+    connection.execute(
+        f"""
+        CREATE TABLE target (key int PRIMARY KEY, id serial CHECK (id > 0), amount int,
+                             twice int GENERATED ALWAYS AS (2 * id) STORED) {options};
+        CREATE TABLE source AS SELECT key, -key AS amount FROM generate_series(1, 6000) AS key;
+        ANALYZE source""".encode()
+    )
+    for _ in range(2):
+        statement = statement.replace("SET amount = excluded.amount", "SET id = excluded.id")
+        returned = connection.execute(
+            f"{statement} RETURNING target.key, id, twice".encode()
+        ).fetchall()
+        assert (
+            sorted(returned)
+            == connection.execute("SELECT key, id, 2 * id FROM target ORDER BY key").fetchall()
+        )
+        assert len({row[1] for row in returned}) == 6000
+
+
+def test_identity_needs_no_privilege_but_a_serial_does(connection):
+    create_tables(connection, "int GENERATED ALWAYS AS IDENTITY")
+    with connection.transaction(force_rollback=True):
+        schema = connection.execute("SELECT current_schema").fetchone()[0]
+        connection.execute(
+            f"""
+            CREATE ROLE sequence_writer; GRANT USAGE ON SCHEMA {schema} TO sequence_writer;
+            GRANT ALL ON source, target TO sequence_writer;
+            SET LOCAL ROLE sequence_writer""".encode()
+        )
+        assert connection.execute(MERGE.encode()).rowcount == 7000
+        connection.execute("""
+            RESET ROLE; ALTER TABLE target ADD number serial; DELETE FROM target;
+            SET LOCAL ROLE sequence_writer""")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(MERGE.encode())
