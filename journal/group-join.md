@@ -24,6 +24,18 @@ The machine ran 50 to 100 other busy processes on 32 cores, so times vary by 50%
 
 An order by period, key and date needs no cache. Its prototype was 1.7 to 2.7 times slower than that of the cache, so it was not built.
 
+## Result on a quiet machine
+
+Three alternating runs without writes. The new build also answers a report on a small view from one node.
+
+| | Top | Exposure | Active | Statement | Star | The mix of 12 reports |
+|---|---|---|---|---|---|---|
+| 0.3.1 | 22.5 | 73.8 | 16.3 | 4.2 | 4.9 | 6.49, 6.58, 6.55 |
+| Without cached blocks | 12.8 | 29.2 | 7.1 | 0.22 | 4.7 | 3.02, 3.77, 3.08 |
+| With them | 4.7 | 11.1 | 3.1 | 0.24 | 4.6 | 1.45, 1.56, 1.50 |
+
+The mix is 4.4 times cheaper. The gain of `full_star` is within the variation. All other figures are from the busy machine.
+
 ## Each change by itself
 
 Two runs each, for `top_customers`, `claim_exposure` and `active_customers`:
