@@ -69,6 +69,8 @@ The newest seven segments of each shard are not yet divided, and store no blocks
 - The dictionary alone is a loss, since the old operators first gather its values. Groupings that no group-join handles, such as sums by two keys,
   are 12% to 14% slower. A join that takes bounds from its probe key decoded all codes, a tenth of `claim_exposure`, until it used the dictionary's range.
 - A report on one day was twice as slow as a hash table, because the arrays cost time for each entry. Segments with few unpruned rows are now hashed.
+- The scan recognized the filters that it may skip by their address. Two joins with one cached dimension have the same filter, so a join below the
+  aggregation lost its own. A review found this; no random test had joined a dimension twice. The owner of the pointer now identifies a filter.
 - Merging the overlapping segments of a view whose first sort column is a year changed nothing: they were nearly full. Its runs stay at about
   30 rows until compaction can order segments by the whole sort key.
 

@@ -168,6 +168,24 @@ def test_cached_blocks_follow_deletions_and_dimensions(oracle):
     assert list_group_join_keys(connection, query) == []
 
 
+def test_dimension_that_filters_both_rows_and_groups(oracle):
+    """Both joins use one cached table, but only the upper one's filter may be deferred."""
+    create_tables(oracle)
+    oracle.execute(
+        "CREATE TABLE listed (number integer PRIMARY KEY) WITH (mpp.replicated);"
+        " INSERT INTO listed SELECT n * 97 - 5000 FROM generate_series(1, 800, 2) n"
+    )
+    oracle.execute("ANALYZE listed")
+    for _ in range(3):
+        oracle.assert_same_result(
+            """
+            SELECT * FROM (SELECT account, count(*) FROM payments
+                           WHERE id IN (SELECT number FROM listed) GROUP BY 1) totals
+            WHERE account IN (SELECT number FROM listed)
+            """
+        )
+
+
 def test_pending_rows_of_a_copy_are_aggregated(oracle):
     create_tables(oracle, distribution_key="id")
     connection = oracle.mpp

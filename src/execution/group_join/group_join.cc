@@ -212,15 +212,18 @@ class GroupJoinOperator final : public PhysicalOperator {
         refused_results_(context_, make_merging_operator(operation_),
                          list_result_columns(operation_), node.estimated_row_count) {
     std::erase_if(requirements.join_filters, [](const JoinFilter& each) { return !each.filter; });
-    // A filter with few keys makes the scan cheaper than cached blocks would.
+    // A filter with few keys makes the scan cheaper than cached blocks would, and skips row groups
+    // even if it is deferred.
     caches_blocks_ = options_.caches_blocks &&
                      std::ranges::all_of(requirements.join_filters, [&](const JoinFilter& each) {
-                       return each.column_id == options_.key &&
-                              (options_.is_forced || !each.filter->get_lookup_keys());
+                       return each.column_id == options_.key && !each.filter->get_lookup_keys();
                      });
     std::vector<const PlanNode*> path = {&node};
     add_key_scans(path, node.children[0], options_.key);
     if (combinations_) {
+      // A join below may rely on the same cached filter, so these get owners of their own.
+      for (JoinFilter& each : requirements.join_filters)
+        each.filter = {std::make_shared<JoinFilter>(each), each.filter.get()};
       deferred_filters_ = requirements.join_filters;
     } else {
       combinations_ = std::make_shared<KeyCombinations>();

@@ -23,9 +23,10 @@ bool SegmentAggregator::try_attach_scan(const ScanOperator& scan) {
   return entry != scans_.end();
 }
 
-bool SegmentAggregator::can_defer_filter(const KeyFilter& filter) const {
-  return std::ranges::any_of(deferred_filters_,
-                             [&](const JoinFilter& each) { return each.filter.get() == &filter; });
+bool SegmentAggregator::can_defer_filter(const std::shared_ptr<const KeyFilter>& filter) const {
+  return std::ranges::any_of(deferred_filters_, [&](const JoinFilter& each) {
+    return !each.filter.owner_before(filter) && !filter.owner_before(each.filter);
+  });
 }
 
 bool SegmentAggregator::begin_segment(const VisibleSegment& segment, SegmentCursor& cursor) {

@@ -22,7 +22,8 @@ struct KeyScan {
 // when the segment changes.
 class SegmentAggregator final : public BlockConsumer {
  public:
-  // The arguments outlive it. `deferred_filters` are those of the joins above the aggregation.
+  // The arguments outlive it. `deferred_filters` are those of the joins above the aggregation,
+  // and are recognized by the owners of their pointers.
   SegmentAggregator(SlotTable& table, std::span<const KeyScan> scans,
                     std::span<const JoinFilter> deferred_filters, MemoryBudget& budget)
       : table_(table),
@@ -36,7 +37,8 @@ class SegmentAggregator final : public BlockConsumer {
   void finish_segment();
 
   bool try_attach_scan(const ScanOperator& scan) override;
-  [[nodiscard]] bool can_defer_filter(const KeyFilter& filter) const override;
+  [[nodiscard]] bool can_defer_filter(
+      const std::shared_ptr<const KeyFilter>& filter) const override;
   bool begin_segment(const VisibleSegment& segment, SegmentCursor& cursor) override;
   void expect_rows(uint32_t max_row_count) override;
   bool try_add_cached_block(uint32_t block_index) override;

@@ -20,7 +20,8 @@ class BlockConsumer {
   // Returns false if it needs none of the other calls from this scan.
   virtual bool try_attach_scan(const ScanOperator& scan) = 0;
   // Returns whether `filter` is from a join above the consumer, which then applies it itself.
-  [[nodiscard]] virtual bool can_defer_filter(const KeyFilter& filter) const = 0;
+  [[nodiscard]] virtual bool can_defer_filter(
+      const std::shared_ptr<const KeyFilter>& filter) const = 0;
   // Returns whether it needs to be told of the complete blocks of the cursor's segment.
   virtual bool begin_segment(const VisibleSegment& segment, SegmentCursor& cursor) = 0;
   // Follows begin_segment() unless that segment is pruned.

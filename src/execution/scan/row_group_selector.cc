@@ -96,8 +96,8 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
 void RowGroupSelector::set_block_consumer(BlockConsumer& consumer) {
   consumer_ = &consumer;
   own_filter_count_ -= std::ranges::stable_partition(filters_, [&](const auto& filter) {
-                         const KeyFilter* keys = filter->get_definition().key_filter.get();
-                         return keys == nullptr || !consumer.can_defer_filter(*keys);
+                         const auto& keys = filter->get_definition().key_filter;
+                         return keys == nullptr || !consumer.can_defer_filter(keys);
                        }).size();
 }
 
