@@ -7,6 +7,7 @@
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/view_definition/view_binding.h"
+#include "coordinator/query/view_definition/view_refusal.h"
 #include "planner/predicates.h"
 #include "planner/value_identity.h"
 #include "postgres/datum_conversion.h"
@@ -36,43 +37,60 @@ void invalidate_definitions(Datum /*argument*/, Oid relation_oid) {
 }
 
 // A view with another dependence is accepted, but stores no rows; see view_dependence.h.
-bool is_setting_dependent_cast(Node* node, Index /*depth*/) {
+bool is_setting_dependent_cast(Node* node) {
   return IsA(node, CoerceViaIO) && !analyze_node(node).read_settings.is_empty();
 }
 
-void check_clauses(Query& query) {
-  FunctionProperties functions;
-  visit_descendants(&query, [&](Node* node, Index) {
-    // Loading a domain's constraints can run their author's code, and each reader of a source
-    // analyzes the view. No stored expression has such a cast; see bind_value().
-    if (!IsA(node, CoerceToDomain)) functions.add_properties(analyze_node(node));
-  });
-  const std::pair<bool, const char*> features[] = {
-      {query.setOperations != nullptr, "UNION, INTERSECT or EXCEPT"},
-      {query.jointree->fromlist == NIL, "a query without a table"},
-      {query.cteList != NIL, "WITH"},
-      {query.hasSubLinks, "a subquery"},
-      {query.hasWindowFuncs, "a window function"},
-      {query.hasTargetSRFs, "a set-returning function"},
-      {query.distinctClause != NIL, "DISTINCT"},
-      {query.groupingSets != NIL, "grouping sets"},
-      {query.limitCount != nullptr || query.limitOffset != nullptr, "LIMIT or OFFSET"},
-      {!query.hasAggs && query.groupClause == NIL, "a query without GROUP BY or an aggregate"},
-      {functions.is_mutable(), "an expression that is not immutable"},
-      {has_descendant(&query, is_setting_dependent_cast),
-       "an expression that depends on a setting"},
-      {functions.is_user_defined, "a user-defined function"}};
-  for (const auto& [is_used, name] : features) {
-    if (is_used) throw UnsupportedQuery(name);
+constexpr std::string_view kReaderHint = "Move it to the queries that read the view.";
+constexpr std::string_view kKeyHint = "Group the view by its columns, and compute it in the query.";
+
+void check_clauses(const Query& query) {
+  const std::tuple<bool, std::string_view, std::string_view> features[] = {
+      {query.setOperations != nullptr, "UNION, INTERSECT or EXCEPT",
+       "Create one view for each operand."},
+      {query.jointree->fromlist == NIL, "a query without a table", "Use a plain view."},
+      {query.cteList != NIL, "WITH", "Name the tables in FROM."},
+      {query.hasSubLinks, "a subquery in an expression",
+       "Write it as a join, or group the view by the columns that it reads."},
+      {query.hasWindowFuncs, "a window function", kReaderHint},
+      {query.hasTargetSRFs, "a set-returning function", kReaderHint},
+      {query.distinctClause != NIL, "DISTINCT", "Use GROUP BY."},
+      {query.groupingSets != NIL, "grouping sets",
+       "Group by all their keys. Queries with grouping sets match such a view."},
+      {query.limitCount != nullptr || query.limitOffset != nullptr, "LIMIT or OFFSET", kReaderHint},
+      {!query.hasAggs && query.groupClause == NIL, "a query without GROUP BY or an aggregate",
+       "To store a table's rows by another key, use CREATE INDEX ... USING mpp_copy."}};
+  for (const auto& [is_used, feature, hint] : features) {
+    if (is_used) throw UnsupportedView(feature, hint);
+  }
+}
+
+// Checks `node` without its children.
+void check_functions(Query* query, Node* node) {
+  // Loading a domain's constraints can run their author's code, and each reader of a source
+  // analyzes the view. No stored expression has such a cast; see bind_value().
+  if (IsA(node, CoerceToDomain)) return;
+  const FunctionProperties functions = analyze_node(node);
+  if (functions.is_mutable()) {
+    refuse_view_expression(query, node, "an expression that is not immutable",
+                           functions.read_settings.is_empty()
+                               ? kReaderHint
+                               : "Name the time zone, as in (paid_at AT TIME ZONE 'UTC')::date, "
+                                 "cast a date to timestamp, and format values in the query.");
+  }
+  if (is_setting_dependent_cast(node))
+    refuse_view_expression(query, node, "an expression that depends on a setting", kKeyHint);
+  if (functions.is_user_defined) {
+    refuse_view_expression(query, node, "a user-defined function",
+                           "Write its body with built-in functions and operators.");
   }
 }
 
 // TimeZone and timezone_abbreviations determine the offset of an abbreviation such as 'CST'.
-void check_time_zone_argument(const FuncExpr& call) {
-  if (!takes_zone_name(call.funcid)) return;
+bool has_ambiguous_time_zone(const FuncExpr& call) {
+  if (!takes_zone_name(call.funcid)) return false;
   const char* name = find_zone_name(call.funcid, call.args);
-  if (name != nullptr && (is_full_zone_name(name) || pg_strcasecmp(name, "UTC") == 0)) return;
-  throw UnsupportedQuery("a time zone other than 'UTC' or a constant like 'Europe/Paris'");
+  return name == nullptr || (!is_full_zone_name(name) && pg_strcasecmp(name, "UTC") != 0);
 }
 
 class ViewAnalyzer {
@@ -87,35 +105,58 @@ class ViewAnalyzer {
       if (entry->rtekind == RTE_GROUP) keys = entry->groupexprs;
       if (entry->rtekind == RTE_GROUP || entry->rtekind == RTE_JOIN) continue;
       if (entry->rtekind != RTE_RELATION || entry->tablesample != nullptr || !entry->inh) {
-        throw UnsupportedQuery("a FROM item that is not a whole table");
+        throw UnsupportedView(
+            fmt::format("a FROM item that is not a whole table: {}", entry->eref->aliasname),
+            "Name a table, without ONLY or TABLESAMPLE.");
       }
       source_indexes_[foreach_current_index(entry) + 1] = view_.sources.size();
       view_.sources.push_back({entry->relid});
     }
+    visit_descendants(query_, [&](Node* node, Index) { check_functions(query_, node); });
     add_conditions(as_node(query_->jointree));
     foreach_node(SortGroupClause, clause, query_->groupClause) {
-      add_key(*clause, as_node(list_nth(keys, foreach_current_index(clause))));
+      Node* key = as_node(list_nth(keys, foreach_current_index(clause)));
+      name_refusals(key, "Group by a value of another type or collation.",
+                    [&] { add_key(*clause, key); });
     }
     view_.key_count = view_.columns.size();
     add_column({StoredRole::kCount, kInt64Type}, nullptr);
     for (Node* clause : {as_node(query_->targetList), query_->havingQual}) {
       if (clause == nullptr) continue;
       visit_descendants(clause, [&](Node* node, Index) {
-        if (IsA(node, Aggref)) add_aggregate(*as<Aggref>(node));
+        if (!IsA(node, Aggref)) return;
+        name_refusals(node, "Use count, sum, avg, min, max, bool_and or bool_or.",
+                      [&] { add_aggregate(*as<Aggref>(node)); });
       });
     }
     return {std::move(view_), std::move(arguments_)};
   }
 
  private:
-  void add_source_column(const Var& variable) {
-    if (variable.varattno <= 0) throw UnsupportedQuery("a system column or a whole-row reference");
+  [[noreturn]] void refuse_node(void* node, std::string_view feature, std::string_view hint) const {
+    refuse_view_expression(query_, as_node(node), feature, hint);
+  }
+
+  // Adds `node` and `hint` to a refusal that `analyze` gets from the binder.
+  void name_refusals(Node* node, std::string_view hint, absl::FunctionRef<void()> analyze) const {
+    try {
+      analyze();
+    } catch (const UnsupportedView&) {
+      throw;
+    } catch (const UnsupportedQuery& feature) {
+      refuse_node(node, feature.what(), hint);
+    }
+  }
+
+  void add_source_column(Var& variable) {
+    if (variable.varattno <= 0)
+      refuse_node(&variable, "a system column or a whole-row reference", "Name ordinary columns.");
     if (scope_.columns.contains({variable.varno, variable.varattno})) return;
     ViewSource& source = view_.sources[source_indexes_.at(variable.varno)];
     const OpenRelation table(source.relation_id);
     if (TupleDescAttr(table->rd_att, variable.varattno - 1)->attgenerated ==
         ATTRIBUTE_GENERATED_VIRTUAL) {
-      throw UnsupportedQuery("a virtual generated column");
+      refuse_node(&variable, "a virtual generated column", "Write its expression instead.");
     }
     const Type type = get_engine_type(variable.vartype, variable.vartypmod);
     const ColumnId column_id = binder_.add_column(type, "", "");
@@ -131,10 +172,17 @@ class ViewAnalyzer {
     node = call_postgres([&] { return flatten_join_alias_vars(nullptr, query_, node); });
     visit_descendants(node, [&](Node* part, Index) {
       if (IsA(part, Var)) add_source_column(*as<Var>(part));
-      if (IsA(part, FuncExpr)) check_time_zone_argument(*as<FuncExpr>(part));
-      if (IsA(part, CoerceToDomain)) throw UnsupportedQuery("a cast to a domain");
+      if (IsA(part, FuncExpr) && has_ambiguous_time_zone(*as<FuncExpr>(part))) {
+        refuse_node(part, "a time zone other than 'UTC' or a constant like 'Europe/Paris'",
+                    "Use a name of pg_timezone_names, or an interval.");
+      }
+      if (IsA(part, CoerceToDomain))
+        refuse_node(part, "a cast to a domain", "Cast to the base type of the domain.");
     });
-    return binder_.bind_row_expression(node, is_condition, scope_);
+    Expression value;
+    name_refusals(node, kKeyHint,
+                  [&] { value = binder_.bind_row_expression(node, is_condition, scope_); });
+    return value;
   }
 
   void add_conditions(Node* item) {
@@ -143,7 +191,10 @@ class ViewAnalyzer {
       foreach_ptr(Node, child, as<FromExpr>(item)->fromlist) add_conditions(child);
       condition = as<FromExpr>(item)->quals;
     } else if (const auto* join = as<JoinExpr>(item); IsA(item, JoinExpr)) {
-      if (join->jointype != JOIN_INNER) throw UnsupportedQuery("an outer join");
+      if (join->jointype != JOIN_INNER) {
+        throw UnsupportedView("an outer join",
+                              "Group the view by the join's key, and join it in the query.");
+      }
       for (Node* child : {join->larg, join->rarg}) add_conditions(child);
       condition = join->quals;
     }
@@ -154,7 +205,8 @@ class ViewAnalyzer {
     require_native_equality(clause, exprType(key), exprCollation(key));
     Expression value = bind_value(key);
     if (!are_equal_values_identical(value)) {
-      throw UnsupportedQuery("a GROUP BY key whose equal values can differ");
+      refuse_node(key, "a GROUP BY key whose equal values can differ",
+                  "Cast it to numeric(p, s) or to text.");
     }
     view_.columns.push_back({StoredRole::kKey, value.type, std::move(value)});
     arguments_.push_back(key);
@@ -177,10 +229,10 @@ class ViewAnalyzer {
                                [&](const Expression& part) { return is_never_null(part); });
   }
 
-  void add_aggregate(const Aggref& call) {
+  void add_aggregate(Aggref& call) {
     const std::string_view name = get_builtin_name(call.aggfnoid);
     if (call.aggdistinct != NIL || call.aggorder != NIL)
-      throw UnsupportedQuery("an aggregate with DISTINCT or ORDER BY");
+      refuse_node(&call, "an aggregate with DISTINCT or ORDER BY", kKeyHint);
     Node* argument =
         call.args == NIL ? nullptr : as_node(linitial_node(TargetEntry, call.args)->expr);
     StoredColumn column{StoredRole::kCount, kInt64Type};
@@ -189,8 +241,9 @@ class ViewAnalyzer {
     const bool is_min = name == "min" || name == "bool_and" || name == "every";
     if (name == "sum" || name == "avg") {
       if (!has_fixed_scale(*column.argument)) {
-        throw UnsupportedQuery(fmt::format(
-            "{} of a value that is neither an integer nor a numeric with a fixed scale", name));
+        refuse_node(&call,
+                    "a sum of values that are neither integers nor numerics with a fixed scale",
+                    "Cast the argument to numeric(p, s).");
       }
       StoredColumn sum{StoredRole::kSum, kNumericType, column.argument, column.filter};
       sum.count_index = add_column(column, argument);
@@ -230,13 +283,7 @@ Query* get_view_query(Oid view_oid) {
       [&] { return copy_node(linitial_node(Query, view->rd_rules->rules[0]->actions)); });
 }
 
-AnalyzedView analyze_view_query(Query* query) {
-  try {
-    return ViewAnalyzer(query).analyze_view();
-  } catch (const UnsupportedQuery& feature) {
-    throw UnsupportedQuery(fmt::format("an incremental view cannot have {}", feature.what()));
-  }
-}
+AnalyzedView analyze_view_query(Query* query) { return ViewAnalyzer(query).analyze_view(); }
 
 std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid) {
   static const pg_tz* cached_time_zone = nullptr;
