@@ -9,8 +9,6 @@
 namespace mpp {
 namespace {
 
-std::optional<int64_t> find_fixed_scale(const Expression& value);
-
 // For a CASE, COALESCE, GREATEST or LEAST.
 std::optional<int64_t> find_common_scale(const Expression& choice) {
   std::optional<int64_t> common_scale;
@@ -24,6 +22,8 @@ std::optional<int64_t> find_common_scale(const Expression& choice) {
   }
   return common_scale;
 }
+
+}  // namespace
 
 std::optional<int64_t> find_fixed_scale(const Expression& value) {
   using enum ExpressionKind;
@@ -52,8 +52,6 @@ std::optional<int64_t> find_fixed_scale(const Expression& value) {
   if (value.arguments[1].kind != kConstant || digit_count == nullptr) return std::nullopt;
   return std::max<int64_t>(*digit_count, 0);
 }
-
-}  // namespace
 
 bool has_distinguishable_equals(Type type) {
   return is_float(type.id) || type.id == TypeId::kInterval ||

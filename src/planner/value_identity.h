@@ -13,6 +13,8 @@ bool has_distinguishable_equals(Type type);
 // Returns whether `value` converts an integer to a wider one or to a numeric.
 bool is_widening_cast(const Expression& value);
 
+// Returns the scale of the numbers if has_fixed_scale() holds.
+std::optional<int64_t> find_fixed_scale(const Expression& value);
 // Returns whether each result is NULL, NaN or a finite number, and all numbers have one scale.
 // Otherwise the scale of a deleted value would remain in a sum: 1.5 + 2.000 - 2.000 is 1.500.
 bool has_fixed_scale(const Expression& value);

@@ -25,6 +25,24 @@ def shipments(views):
     return views
 
 
+def check_history(oracle, definition, queries, writes):
+    """Checks the view `totals` and matching `queries` with each write pending, and then stored."""
+    oracle.create_view("totals", definition)
+
+    def check_queries():
+        for query in ["TABLE totals", definition, *queries]:
+            oracle.check_query(query, ["totals"])
+
+    check_queries()
+    for write in writes:
+        oracle.execute(write)
+        check_queries()
+        oracle.mpp.execute("SELECT mpp.advance_view('totals')")
+        check_queries()
+    oracle.mpp.execute("SELECT mpp.fold_view('totals')")
+    check_queries()
+
+
 def test_refusal_names_the_expression_and_has_a_hint(shipments):
     star = "shipments s JOIN customers c USING (id)"
     for query, expected_text, expected_hint in [
@@ -42,3 +60,42 @@ def test_refusal_names_the_expression_and_has_a_hint(shipments):
             shipments.create_view("refused", query)
         assert expected_text in error.value.diag.message_primary
         assert expected_hint in error.value.diag.message_hint
+
+
+@pytest.mark.parametrize(
+    "argument",
+    [
+        "coalesce(charge, 0)",
+        "coalesce(charge, fee, 0)",
+        "CASE WHEN customer_id = 1 THEN charge ELSE 0 END",
+        "CASE customer_id WHEN 1 THEN fee WHEN 2 THEN coalesce(charge, 0.5) ELSE 0 END",
+        "coalesce(charge, 0) + coalesce(fee, 0)",
+        "revenue",
+        "coalesce(revenue, 0)",
+        "CASE WHEN customer_id <> 1 THEN charge / (customer_id - 1) ELSE 0 END",
+    ],
+)
+def test_sum_has_the_scale_of_its_remaining_values(shipments, argument):
+    totals = f"sum({argument}) s, avg({argument}) a, sum({argument}) FILTER (WHERE id < 99) f"
+    month = "date_trunc('month', day::timestamp)"
+    queries = [
+        f"SELECT {totals}, count({argument}) FROM shipments",
+        f"SELECT sum({argument}) FILTER (WHERE carrier = 2) FROM shipments",
+        f"SELECT carrier, {totals} FROM shipments WHERE day > '1994-12-11' GROUP BY ROLLUP (1)",
+    ]
+    writes = [
+        """INSERT INTO shipments (id, carrier, customer_id, day, charge, revenue) VALUES
+            (0, 0, 1, '1995-01-09', 1.5, 1.00000), (-1, 1, 1, '1995-01-09', 'NaN', 'Infinity'),
+            (-2, 2, 1, '1995-01-09', 2, '-Infinity'), (-3, 3, 2, '1994-12-20', 3, 'NaN'),
+            (-4, 2, 2, '1995-01-09', 1, 0.1234567), (-5, 4, 2, '1995-01-09', 1, 0.7654321)""",
+        "DELETE FROM shipments WHERE id IN (0, -2, -3, -4) OR carrier = 2 AND customer_id < 3",
+        "UPDATE shipments SET charge = NULL, fee = NULL, revenue = 7 WHERE carrier < 3",
+        "DELETE FROM shipments",
+    ]
+    definition = f"SELECT carrier, {month}, {totals} FROM shipments GROUP BY 1, 2"
+    check_history(shipments, definition, queries, writes)
+
+
+def test_view_without_keys_sums_any_scale(shipments):
+    writes = ["DELETE FROM shipments WHERE scale(revenue) > 1", "DELETE FROM shipments"]
+    check_history(shipments, "SELECT sum(revenue), count(*) FROM shipments", [], writes)

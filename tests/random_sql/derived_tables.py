@@ -74,6 +74,15 @@ KEYS = {
 }
 VIEW_FILTERS = ["f.quantity > 2", "f.quantity >= 2", "f.quantity > 5", "f.amount IS NOT NULL"]
 ARGUMENTS = ["f.quantity", "f.large", "f.amount", "f.cost", "f.amount * f.quantity - f.cost"]
+# Their equal values can differ, so min and max can return any of them.
+MIXED_SCALE_ARGUMENTS = [
+    "coalesce(f.amount, 0)",
+    "coalesce(f.amount, f.quantity, f.cost)",
+    "CASE WHEN f.quantity > 6 THEN f.cost WHEN f.kind = 'k1' THEN f.amount ELSE 0 END",
+    "coalesce(f.amount, 0) + coalesce(f.quantity, 0.5)",
+    "trim_scale(f.amount)",
+    "CASE WHEN f.quantity <> 0 THEN f.cost / f.quantity ELSE 0 END",
+]
 FILTER_CLAUSES = ["", "", "", " FILTER (WHERE f.kind = 'k2')", " FILTER (WHERE f.quantity < 3)"]
 ASSIGNMENTS = [
     "amount = amount + 0.01",
@@ -137,7 +146,10 @@ def draw_copy(generator: random.Random, name: str) -> str:
 
 def draw_aggregate(generator: random.Random) -> str:
     function = generator.choice(["count", "sum", "sum", "sum", "avg", "avg", "min", "max"])
-    return f"{function}({generator.choice(ARGUMENTS)}){generator.choice(FILTER_CLAUSES)}"
+    arguments = ARGUMENTS
+    if function not in ("min", "max") and generator.random() < 0.3:
+        arguments = MIXED_SCALE_ARGUMENTS
+    return f"{function}({generator.choice(arguments)}){generator.choice(FILTER_CLAUSES)}"
 
 
 def list_dimension_keys(aliases: list[str]) -> list[str]:

@@ -8,12 +8,16 @@
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/view_definition/view_binding.h"
 #include "coordinator/query/view_definition/view_refusal.h"
+#include "planner/derived/definition/sum_scales.h"
+#include "planner/expression_constructors.h"
 #include "planner/predicates.h"
 #include "planner/value_identity.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "catalog/pg_collation_d.h"
+#include "catalog/pg_type_d.h"
 #include "optimizer/optimizer.h"
 #include "pgtime.h"
 #include "rewrite/prs2lock.h"
@@ -119,8 +123,6 @@ class ViewAnalyzer {
       name_refusals(key, "Group by a value of another type or collation.",
                     [&] { add_key(*clause, key); });
     }
-    view_.key_count = view_.columns.size();
-    add_column({StoredRole::kCount, kInt64Type}, nullptr);
     for (Node* clause : {as_node(query_->targetList), query_->havingQual}) {
       if (clause == nullptr) continue;
       visit_descendants(clause, [&](Node* node, Index) {
@@ -128,6 +130,12 @@ class ViewAnalyzer {
         name_refusals(node, "Use count, sum, avg, min, max, bool_and or bool_or.",
                       [&] { add_aggregate(*as<Aggref>(node)); });
       });
+    }
+    view_.key_count = view_.columns.size();
+    add_column({StoredRole::kCount, kInt64Type}, nullptr);
+    for (auto& [column, argument] : aggregates_) {
+      if (column.role == StoredRole::kSum) add_sum_counts(column);
+      add_column(std::move(column), argument);
     }
     return {std::move(view_), std::move(arguments_)};
   }
@@ -220,6 +228,43 @@ class ViewAnalyzer {
     return index;
   }
 
+  // Precondition: only keys have been added. `value` is a text.
+  size_t add_hidden_key(Expression value) {
+    Node* placeholder =
+        call_postgres([] { return as_node(makeNullConst(TEXTOID, -1, C_COLLATION_OID)); });
+    return add_column({StoredRole::kKey, value.type, std::move(value)}, placeholder);
+  }
+
+  // Lists the stored sums from which a query derives the sum of `value`.
+  void add_sum(const Expression& value, const std::optional<Expression>& filter) {
+    using enum ExpressionKind;
+    const bool is_fixed = has_fixed_scale(value);
+    // The sum of the first operand also answers queries without the COALESCE.
+    if (!is_fixed && value.kind == kCoalesce && value.arguments.size() == 2 &&
+        value.arguments[1].kind == kConstant && has_fixed_scale(value.arguments[1]) &&
+        value.arguments[0].kind != kCase && value.arguments[0].kind != kCoalesce) {
+      aggregates_.push_back({{StoredRole::kCount, kInt64Type, std::nullopt, filter}, nullptr});
+      return add_sum(value.arguments[0], filter);
+    }
+    const std::vector<Expression> parts = split_by_scale(value);
+    for (const Expression& part : parts) add_sum(part, filter);
+    if (!parts.empty()) return;
+    StoredColumn sum{StoredRole::kSum, kNumericType, value, filter};
+    if (!is_fixed) {
+      Expression key = make_scale_class(value);
+      sum.scale_class_index = add_hidden_key(filter ? make_conditional(*filter, key) : key);
+    }
+    aggregates_.emplace_back(std::move(sum), nullptr);
+  }
+
+  void add_sum_counts(StoredColumn& sum) {
+    StoredColumn count{StoredRole::kCount, kInt64Type, sum.argument, sum.filter};
+    sum.count_index = add_column(count, nullptr);
+    if (!sum.filter && is_never_null(*sum.argument)) sum.count_index = view_.key_count;
+    count.role = StoredRole::kNanCount;
+    if (sum.argument->type.id == TypeId::kNumeric) sum.nan_count_index = add_column(count, nullptr);
+  }
+
   [[nodiscard]] bool is_never_null(const Expression& value) const {
     if (value.kind == ExpressionKind::kConstant) return !is_null(value.value);
     if (value.kind == ExpressionKind::kColumn) return not_null_columns_.contains(value.column_id);
@@ -240,19 +285,14 @@ class ViewAnalyzer {
     if (argument != nullptr) column.argument = bind_value(argument);
     const bool is_min = name == "min" || name == "bool_and" || name == "every";
     if (name == "sum" || name == "avg") {
-      if (!has_fixed_scale(*column.argument)) {
-        refuse_node(&call,
-                    "a sum of values that are neither integers nor numerics with a fixed scale",
+      const TypeId type_id = column.argument->type.id;
+      if (type_id != TypeId::kNumeric && !is_integer(type_id)) {
+        refuse_node(&call, "a sum of values that are neither integers nor numerics",
                     "Cast the argument to numeric(p, s).");
       }
-      StoredColumn sum{StoredRole::kSum, kNumericType, column.argument, column.filter};
-      sum.count_index = add_column(column, argument);
-      if (!column.filter && is_never_null(*column.argument)) sum.count_index = view_.key_count;
-      column.role = StoredRole::kNanCount;
-      if (column.argument->type.id == TypeId::kNumeric)
-        sum.nan_count_index = add_column(column, argument);
-      column = std::move(sum);
-    } else if (is_min || name == "max" || name == "bool_or") {
+      return add_sum(*column.argument, column.filter);
+    }
+    if (is_min || name == "max" || name == "bool_or") {
       column.role = is_min ? StoredRole::kMin : StoredRole::kMax;
       column.type = column.argument->type;
       const bool needs_collation = !has_bytewise_order(call.inputcollid);
@@ -262,7 +302,7 @@ class ViewAnalyzer {
     } else if (name != "count") {
       refuse_aggregate(call.aggfnoid);
     }
-    add_column(std::move(column), argument);
+    aggregates_.emplace_back(std::move(column), argument);
   }
 
   Query* const query_;
@@ -270,6 +310,8 @@ class ViewAnalyzer {
   Scope scope_;
   ViewDefinition view_;
   std::vector<Node*> arguments_;
+  // These become stored columns once all hidden keys are known.
+  std::vector<std::pair<StoredColumn, Node*>> aggregates_;
   // By range table index.
   std::map<int, size_t> source_indexes_;
   ColumnSet not_null_columns_;

@@ -13,7 +13,7 @@ Query* get_view_query(Oid view_oid);
 
 struct AnalyzedView {
   ViewDefinition definition;
-  // For each stored column: the PostgreSQL expression of its argument, or null.
+  // For each stored column: an expression with the PostgreSQL type of a key or an extreme.
   std::vector<Node*> arguments;
 };
 

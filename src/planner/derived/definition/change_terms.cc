@@ -1,5 +1,6 @@
 #include "planner/derived/definition/change_terms.h"
 
+#include "planner/derived/definition/sum_scales.h"
 #include "planner/expression_constructors.h"
 #include "planner/value_identity.h"
 
@@ -27,8 +28,11 @@ Expression make_stored_value(const StoredColumn& column, const std::optional<Exp
   std::optional<Expression> otherwise;
   if (column.role == StoredRole::kSum) {
     value = make_numeric_cast(*column.argument);
-    if (column.nan_count_index)
+    if (column.scale_class_index) {
+      value = omit_nonfinite_values(value);
+    } else if (column.nan_count_index) {
       value = make_conditional(compare_with_nan(Comparison::kNotEqual), value);
+    }
     if (sign) value = make_function("numeric_mul", kNumericType, {value, make_numeric_cast(*sign)});
   } else if (column.is_extreme()) {
     value = *column.argument;

@@ -37,6 +37,9 @@ struct StoredColumn {
   size_t count_index = 0;
   // kSum: the kNanCount column, unless the argument is never NaN.
   std::optional<size_t> nan_count_index;
+  // kSum: the key with the scale class of the argument, unless that has a fixed scale; see
+  // sum_scales.h. The sum then also omits infinities.
+  std::optional<size_t> scale_class_index;
 
   [[nodiscard]] bool is_extreme() const {
     return role == StoredRole::kMin || role == StoredRole::kMax;
@@ -49,7 +52,7 @@ struct ViewDefinition {
   // The conjuncts of WHERE and of all join conditions.
   std::vector<Expression> filters;
   // Column `index` has the number `index + 1` in the storage table. The keys are first, in the
-  // order of GROUP BY, and column `key_count` counts all rows.
+  // order of GROUP BY and followed by hidden ones, and column `key_count` counts all rows.
   std::vector<StoredColumn> columns;
   size_t key_count = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "planner/derived/definition/sum_scales.h"
 #include "planner/derived/matching/implication.h"
 #include "planner/expression_constructors.h"
 #include "planner/predicates.h"
@@ -48,6 +49,7 @@ class AggregateDerivation {
       terms.push_back(std::move(*term));
       return true;
     }
+    if (append_scale_terms(value, filters, terms)) return true;
     const std::vector<Expression>& arguments = value.arguments;
     if (value.kind == ExpressionKind::kCoalesce && arguments.size() == 2) {
       return append_coalesced_terms(arguments[0], arguments[1], filters, terms);
@@ -118,7 +120,24 @@ class AggregateDerivation {
                     column->reference};
     if (column->nan_count_index)
       term.nan_count = pattern_.columns[*column->nan_count_index].reference;
+    if (column->scale_class_index) {
+      term.scale_class = pattern_.columns[*column->scale_class_index].reference;
+      term.sum = restore_infinities(column->reference, *term.scale_class);
+    }
     return term;
+  }
+
+  // Returns false, with no effect, unless the view stores a sum for each scale of `value`.
+  bool append_scale_terms(const Expression& value, const Filters& filters,
+                          std::vector<SignedTerm>& terms) const {
+    std::vector<SignedTerm> scale_terms;
+    for (const Expression& part : split_by_scale(value)) {
+      std::optional<SignedTerm> term = find_stored_term({kSum, part, filters});
+      if (!term) return false;
+      scale_terms.push_back(std::move(*term));
+    }
+    std::ranges::copy(scale_terms, std::back_inserter(terms));
+    return !scale_terms.empty();
   }
 
   // Restricts `term` to the rows in which `value` is not NULL, and returns its derivation.
@@ -175,9 +194,10 @@ class AggregateDerivation {
   [[nodiscard]] std::optional<SignedTerm> derive_addition(const Expression& value,
                                                           const Filters& filters) const {
     std::optional<SignedTerm> left = derive_sum(value.arguments[0], filters);
-    if (!left) return std::nullopt;
+    if (!left || left->scale_class) return std::nullopt;
     std::optional<SignedTerm> right = derive_sum(value.arguments[1], filters);
-    if (!right || left->count != right->count || left->filters != right->filters)
+    if (!right || right->scale_class || left->count != right->count ||
+        left->filters != right->filters)
       return std::nullopt;
     // The sum of a row with only NaNs is NULL.
     const auto replace_null = [](const Expression& sum) {

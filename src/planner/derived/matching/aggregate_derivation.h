@@ -13,12 +13,14 @@ struct SignedTerm {
   std::vector<Expression> filters;
   // The number of values that are not NULL.
   Expression count;
-  // The sum of the values that are not NaN, with a fixed scale. May be absent for a count.
+  // The sum of the values that are not NaN. May be absent for a count.
   std::optional<Expression> sum;
   // Further conjuncts for `sum`, which exclude the rows with a NaN factor.
   std::vector<Expression> sum_filters;
   // Adds up to 0 exactly if no value is NaN.
   std::optional<Expression> nan_count;
+  // The stored key that determines the scale of `sum`, unless that is fixed.
+  std::optional<Expression> scale_class;
 };
 
 struct DerivedAggregate {

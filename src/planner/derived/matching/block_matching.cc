@@ -216,6 +216,7 @@ void ViewMatch::visit_expressions(absl::FunctionRef<void(Expression&)> visit) {
       visit(term.count);
       if (term.sum) visit(*term.sum);
       if (term.nan_count) visit(*term.nan_count);
+      if (term.scale_class) visit(*term.scale_class);
     }
   }
 }

@@ -108,6 +108,9 @@ class SignedAggregation {
   Expression add_term_sum(const SignedTerm& term) {
     std::vector<Expression> filters = term.filters;
     std::ranges::copy(term.sum_filters, std::back_inserter(filters));
+    // Neither the scale nor the infinity of a deleted value cancels.
+    if (term.scale_class) add_subgroup_key(*term.scale_class);
+    if (term.scale_class && !filters.empty()) add_subgroup_key(make_and(filters));
     Expression sum =
         add_primitive({.function = AggregateFunction::kSum}, *term.sum, filters, kNumericType);
     if (term.nan_count) {

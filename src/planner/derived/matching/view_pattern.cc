@@ -47,7 +47,8 @@ ViewPattern make_view_pattern(const ViewDefinition& view) {
     PatternColumn column{
         .reference = make_column(kFirstStoredColumn + pattern.columns.size(), stored.type),
         .count_index = stored.count_index,
-        .nan_count_index = stored.nan_count_index};
+        .nan_count_index = stored.nan_count_index,
+        .scale_class_index = stored.scale_class_index};
     if (stored.role == StoredRole::kKey) {
       column.key = std::move(stored.argument);
       if (auto grain = DateGrain::parse_key(*column.key, column.reference))

@@ -32,6 +32,8 @@ struct PatternColumn {
   // For a sum, which omits NaNs: the columns that count its values that are not NULL, and its NaNs.
   size_t count_index = 0;
   std::optional<size_t> nan_count_index;
+  // See StoredColumn.
+  std::optional<size_t> scale_class_index;
 };
 
 struct ViewPattern {
