@@ -99,7 +99,7 @@ def test_unsupported_definitions(session):
     for query, reason in [
         ("SELECT id FROM sales", "without GROUP BY"),
         ("SELECT sum(ratio) FROM sales", "neither integers nor numerics"),
-        ("SELECT amount FROM sales GROUP BY 1", "equal values"),
+        ("SELECT ratio FROM sales GROUP BY 1", "equal values"),
         ("SELECT paid_at::date FROM sales GROUP BY 1", "not immutable"),
         ("SELECT count(DISTINCT store) FROM sales", "DISTINCT"),
         ("SELECT stddev(price) FROM sales", "stddev"),

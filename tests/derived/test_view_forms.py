@@ -99,3 +99,15 @@ def test_sum_has_the_scale_of_its_remaining_values(shipments, argument):
 def test_view_without_keys_sums_any_scale(shipments):
     writes = ["DELETE FROM shipments WHERE scale(revenue) > 1", "DELETE FROM shipments"]
     check_history(shipments, "SELECT sum(revenue), count(*) FROM shipments", [], writes)
+
+
+def test_key_without_a_scale_shows_no_deleted_value(shipments):
+    shipments.execute("UPDATE shipments SET revenue = round(revenue, 2)")
+    month = "date_trunc('month', day::timestamp)"
+    definition = f"SELECT revenue, {month}, sum(charge) FROM shipments GROUP BY 1, 2"
+    scales = "SELECT scale(revenue), count(*) FROM shipments WHERE day > '1994-12-11' GROUP BY 1"
+    queries = ["SELECT revenue, count(*) FROM shipments GROUP BY 1", scales]
+    writes = [f"UPDATE shipments SET revenue = round(revenue, {scale})" for scale in (4, 0)]
+    check_history(shipments, definition, queries, writes)
+    shipments.execute("UPDATE shipments SET revenue = round(revenue, id % 4)")
+    shipments.check_query(scales, ["totals"])

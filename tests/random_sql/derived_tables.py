@@ -66,6 +66,10 @@ KEYS = {
         ["f.customer_id % 3", "coalesce(f.customer_id, 1)"],
         ["f.customer_id = 7", "f.customer_id IN (1, 2, 39)", "f.customer_id IS NULL"],
     ),
+    "coalesce(f.quantity, 0.5)": (
+        ["scale(coalesce(f.quantity, 0.5))"],
+        ["coalesce(f.quantity, 0.5) < 3"],
+    ),
     "f.item_id": (["f.item_id > 4"], ["f.item_id < 5", "f.item_id NOT IN (1, 3)"]),
     "f.kind": (["upper(f.kind)", "f.kind IS NULL"], ["f.kind = 'k1'", "f.kind = 'absent'"]),
     "c.segment": (["c.segment < 's2'"], ["c.segment = 's1'", "c.segment IS DISTINCT FROM 's0'"]),

@@ -38,7 +38,7 @@ COLUMN_TYPES = {
     "uuid": ("uuid", UUIDS, ["ffffffff-ffff-ffff-ffff-ffffffffffff"]),
 }
 # Their equal values can differ, so they cannot be keys of an incremental view.
-UNGROUPED_TYPES = ["numeric", "float8", "interval"]
+UNGROUPED_TYPES = ["float8", "interval"]
 # Per SQL type, a value that is computed from the non-negative integer {}, for large tables.
 COMPUTED_VALUES = {
     "smallint": "{} % 30000 - 3",

@@ -123,6 +123,11 @@ class ViewAnalyzer {
       name_refusals(key, "Group by a value of another type or collation.",
                     [&] { add_key(*clause, key); });
     }
+    // 1.0 and 1.00 are stored apart, so that a group shows no deleted value.
+    for (const StoredColumn& key : std::vector(view_.columns)) {
+      if (!are_equal_values_identical(*key.argument))
+        add_hidden_key(get_identity_key(*key.argument));
+    }
     for (Node* clause : {as_node(query_->targetList), query_->havingQual}) {
       if (clause == nullptr) continue;
       visit_descendants(clause, [&](Node* node, Index) {
@@ -212,9 +217,9 @@ class ViewAnalyzer {
   void add_key(const SortGroupClause& clause, Node* key) {
     require_native_equality(clause, exprType(key), exprCollation(key));
     Expression value = bind_value(key);
-    if (!are_equal_values_identical(value)) {
+    if (value.type.id != TypeId::kNumeric && !are_equal_values_identical(value)) {
       refuse_node(key, "a GROUP BY key whose equal values can differ",
-                  "Cast it to numeric(p, s) or to text.");
+                  "Cast a float to numeric, an interval to its epoch, and a bpchar to text.");
     }
     view_.columns.push_back({StoredRole::kKey, value.type, std::move(value)});
     arguments_.push_back(key);

@@ -10,15 +10,14 @@ namespace {
 
 class SignedAggregation {
  public:
-  SignedAggregation(QueryPlan& plan, const ColumnSet& stored_columns, const Expression& row_count)
-      : plan_(plan), stored_columns_(stored_columns), row_count_(row_count) {}
+  SignedAggregation(QueryPlan& plan, const ColumnSet& uniform_keys, const Expression& row_count)
+      : plan_(plan), uniform_keys_(uniform_keys), row_count_(row_count) {}
 
   void add_key(ColumnId result, const Expression& value) {
     const ColumnId key = define_column(plan_, value, arguments_);
     append_unique(grouping_.keys, key);
     if (key != result) results_.push_back({result, make_column(plan_, key)});
-    if (!are_equal_values_identical(value) && !stored_columns_.contains(key))
-      add_subgroup_key(value);
+    if (!are_equal_values_identical(value) && !uniform_keys_.contains(key)) add_subgroup_key(value);
   }
 
   // Precondition: all keys have been added.
@@ -139,7 +138,7 @@ class SignedAggregation {
   }
 
   QueryPlan& plan_;
-  const ColumnSet& stored_columns_;
+  const ColumnSet& uniform_keys_;
   const Expression& row_count_;
   std::vector<NamedExpression> arguments_;
   AggregateOperator grouping_;
@@ -150,8 +149,8 @@ class SignedAggregation {
 }  // namespace
 
 PlanNode aggregate_signed_rows(QueryPlan& plan, PlanNode input, const AggregateOperator& original,
-                               const ViewMatch& match, const ColumnSet& stored_columns) {
-  SignedAggregation aggregation(plan, stored_columns, match.row_count);
+                               const ViewMatch& match, const ColumnSet& uniform_keys) {
+  SignedAggregation aggregation(plan, uniform_keys, match.row_count);
   for (size_t index = 0; index < match.keys.size(); ++index) {
     aggregation.add_key(original.keys[index], match.keys[index]);
   }

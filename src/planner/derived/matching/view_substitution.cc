@@ -7,6 +7,7 @@
 #include "planner/derived/matching/signed_aggregation.h"
 #include "planner/expression_constructors.h"
 #include "planner/filter_pushdown.h"
+#include "planner/value_identity.h"
 
 namespace mpp {
 namespace {
@@ -39,6 +40,8 @@ SignedRows aggregate_partial_period(QueryPlan& plan, const QueryBlock& block,
     const PatternColumn& column = match.mapping.get_pattern().columns[index];
     if (column.key) {
       append_unique(grouping.keys, columns.emplace_back(define_argument(*column.key)));
+      if (!are_equal_values_identical(*column.key))
+        append_unique(grouping.keys, define_argument(get_identity_key(*column.key)));
     } else if (!column.aggregate) {
       columns.push_back(define_column(plan, make_int64(0), constants));
     } else {
@@ -150,8 +153,12 @@ PlanNode substitute_view(QueryPlan& plan, const AggregateOperator& original,
   for (RowWiseOperator& expansion : match.expansions) {
     node = add_expansion(plan, std::move(node), std::move(expansion));
   }
-  return aggregate_signed_rows(plan, std::move(node), original, match,
-                               {rows.columns.begin(), rows.columns.end()});
+  ColumnSet uniform_keys;
+  for (size_t index = 0; index < rows.columns.size(); ++index) {
+    const std::optional<Expression>& key = match.mapping.get_pattern().columns[index].key;
+    if (key && are_equal_values_identical(*key)) uniform_keys.insert(rows.columns[index]);
+  }
+  return aggregate_signed_rows(plan, std::move(node), original, match, uniform_keys);
 }
 
 }  // namespace mpp
