@@ -111,3 +111,27 @@ def test_key_without_a_scale_shows_no_deleted_value(shipments):
     check_history(shipments, definition, queries, writes)
     shipments.execute("UPDATE shipments SET revenue = round(revenue, id % 4)")
     shipments.check_query(scales, ["totals"])
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "date_trunc('month', day)",
+        "date_trunc('month', day)::date",
+        "to_char(date_trunc('month', day), 'YYYY-MM')",
+        "(date_trunc('month', day) + interval '1 month -1 day')::date",
+    ],
+)
+def test_truncated_date_is_right_in_each_time_zone(shipments, key):
+    # Asuncion has skipped the midnight of 1995-10-01, and Kiritimati the whole of 1994-12-31.
+    shipments.execute("SET TIME ZONE 'Asia/Tokyo'")
+    definition = f"SELECT {key} AS month, sum(charge) FROM shipments GROUP BY 1"
+    quarters = "SELECT date_trunc('quarter', day)::date, count(*) FROM shipments GROUP BY 1"
+    writes = [
+        "INSERT INTO shipments (id, day) VALUES (0, '1995-10-01'), (-1, NULL), (-2, 'infinity')",
+        "SET TIME ZONE 'America/Asuncion'",
+        "SET TIME ZONE 'UTC'",
+    ]
+    check_history(shipments, definition, [quarters], writes)
+    shipments.execute("SET TIME ZONE 'Pacific/Kiritimati'")
+    shipments.check_query("TABLE totals", [])

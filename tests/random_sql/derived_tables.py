@@ -58,6 +58,10 @@ KEYS = {
         ],
         DAY_FILTERS,
     ),
+    "date_trunc('month', f.day)": (
+        ["date_trunc('year', f.day)::date", "extract(month FROM f.day)"],
+        [*DAY_FILTERS, "date_trunc('month', f.day) >= '2024-02-01'"],
+    ),
     UTC_DAY: (
         ["f.at::date", "date_trunc('month', f.at)"],
         [f"{UTC_DAY} > '2024-02-10'", "f.at >= '2024-02-01'", "f.at IS NULL"],

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/view_normalization.h"
 #include "coordinator/analysis/zone_names.h"
 #include "postgres/nested_types.h"
 #include "postgres/postgres_objects.h"
@@ -30,8 +31,9 @@ using ReasonFinder = std::optional<std::string> (*)(Node*);
 std::optional<std::string> find_first_reason(Oid view_oid, ReasonFinder find_reason) {
   const OpenRelation view(view_oid, NoLock);
   // An invalidation message can free the rule.
-  const Query* query = call_postgres(
-      [&] { return copy_node(linitial_node(Query, view->rd_rules->rules[0]->actions)); });
+  const Query* query = call_postgres([&] {
+    return normalize_view_query(linitial_node(Query, view->rd_rules->rules[0]->actions));
+  });
   std::optional<std::string> reason;
   const auto search_tree = [&](void* tree) {
     return has_descendant(tree, [&](Node* node, Index) {

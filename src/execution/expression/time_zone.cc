@@ -74,6 +74,12 @@ class TimeZone::Table {
     return {transitions_[index] + shift, offsets_[index], offsets_[index + 1]};
   }
 
+  [[nodiscard]] bool has_forward_step(int64_t min_seconds) const {
+    return std::ranges::adjacent_find(offsets_, [&](int32_t old_offset, int32_t new_offset) {
+             return new_offset - old_offset >= min_seconds;
+           }) != offsets_.end();
+  }
+
  private:
   static constexpr int64_t kNever = int64_t{1} << 60;
   // A bucket spans 97 days.
@@ -123,6 +129,10 @@ bool TimeZone::has_constant_offset(int64_t instant) const {
   constexpr int64_t kMargin = 3 * kSecondsPerDay;
   const int64_t seconds = divide_down(instant, kMicrosecondsPerSecond);
   return !table_ || table_->find_next_transition(seconds - kMargin).instant > seconds + kMargin;
+}
+
+bool TimeZone::may_skip_date() const {
+  return table_ && table_->has_forward_step(kSecondsPerDay / 2);
 }
 
 int64_t TimeZone::look_up_offset(int64_t instant) const {

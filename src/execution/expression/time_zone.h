@@ -45,6 +45,8 @@ class TimeZone {
   [[nodiscard]] bool is_utc() const { return !table_; }
   // Returns whether the offset is the same throughout three days before and after `instant`.
   [[nodiscard]] bool has_constant_offset(int64_t instant) const;
+  // Returns whether a transition may skip a whole date, as a move across the date line does.
+  [[nodiscard]] bool may_skip_date() const;
   // Returns the local date of each row. Returns nullopt unless all of the flat or constant
   // `timestamps` are within 285 years of 2000.
   [[nodiscard]] std::optional<Vector> compute_dates(const Vector& timestamps) const;

@@ -1,6 +1,7 @@
 #include "coordinator/query/view_definition/view_analysis.h"
 
 #include "coordinator/analysis/function_properties.h"
+#include "coordinator/analysis/view_normalization.h"
 #include "coordinator/analysis/zone_names.h"
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
@@ -69,13 +70,14 @@ void check_clauses(const Query& query) {
   }
 }
 
-// Checks `node` without its children.
-void check_functions(Query* query, Node* node) {
+// Checks `node` without its children. Unless it `is_stored`, the reader's session evaluates it.
+void check_functions(Query* query, Node* node, bool is_stored) {
   // Loading a domain's constraints can run their author's code, and each reader of a source
   // analyzes the view. No stored expression has such a cast; see bind_value().
   if (IsA(node, CoerceToDomain)) return;
   const FunctionProperties functions = analyze_node(node);
-  if (functions.is_mutable()) {
+  if (is_stored || functions.read_settings.is_empty() ? functions.is_mutable()
+                                                      : functions.is_volatile()) {
     refuse_view_expression(query, node, "an expression that is not immutable",
                            functions.read_settings.is_empty()
                                ? kReaderHint
@@ -116,7 +118,8 @@ class ViewAnalyzer {
       source_indexes_[foreach_current_index(entry) + 1] = view_.sources.size();
       view_.sources.push_back({entry->relid});
     }
-    visit_descendants(query_, [&](Node* node, Index) { check_functions(query_, node); });
+    visit_descendants(
+        query_, [&](Node* node, Index) { check_functions(query_, node, /*is_stored=*/false); });
     add_conditions(as_node(query_->jointree));
     foreach_node(SortGroupClause, clause, query_->groupClause) {
       Node* key = as_node(list_nth(keys, foreach_current_index(clause)));
@@ -184,6 +187,7 @@ class ViewAnalyzer {
   Expression bind_value(Node* node, bool is_condition = false) {
     node = call_postgres([&] { return flatten_join_alias_vars(nullptr, query_, node); });
     visit_descendants(node, [&](Node* part, Index) {
+      check_functions(query_, part, /*is_stored=*/true);
       if (IsA(part, Var)) add_source_column(*as<Var>(part));
       if (IsA(part, FuncExpr) && has_ambiguous_time_zone(*as<FuncExpr>(part))) {
         refuse_node(part, "a time zone other than 'UTC' or a constant like 'Europe/Paris'",
@@ -330,7 +334,9 @@ Query* get_view_query(Oid view_oid) {
       [&] { return copy_node(linitial_node(Query, view->rd_rules->rules[0]->actions)); });
 }
 
-AnalyzedView analyze_view_query(Query* query) { return ViewAnalyzer(query).analyze_view(); }
+AnalyzedView analyze_view_query(Query* query) {
+  return ViewAnalyzer(call_postgres([&] { return normalize_view_query(query); })).analyze_view();
+}
 
 std::shared_ptr<const ViewDefinition> get_view_definition(Oid view_oid) {
   static const pg_tz* cached_time_zone = nullptr;

@@ -115,6 +115,13 @@ Expression make_local_time(Expression instant, const Value& zone) {
   return make_zone_conversion(kToLocalTime, kTimestampType, std::move(instant), zone);
 }
 
+// Returns whether `instant` is a date that was cast in `zone`, and still has that local date.
+bool is_start_of_date(const Expression& instant, const Value& zone) {
+  if (!is_call(instant, {"date_timestamptz"}) || instant.value != zone) return false;
+  const std::optional<TimeZone> rules = TimeZone::find(instant);
+  return rules && !rules->may_skip_date();
+}
+
 // Returns whether `test` is `operand IN ('-infinity', 'infinity')`.
 bool is_infinity_test(const Expression& test) {
   return test.kind == ExpressionKind::kInList && is_local_time(test.arguments[0].type) &&
@@ -146,9 +153,14 @@ void normalize_time_zones(Expression& expression) {
       !(is_zoned_truncation && find_constant_unit(expression) >= min_truncation_unit)) {
     return;
   }
+  const bool reads_only_date =
+      is_call(expression, {"timestamptz_date"}) || find_constant_unit(expression) >= kDay;
   Value zone = std::exchange(expression.value, {});
   expression.text.erase(expression.text.find("tz"), 2);
-  expression.arguments.back() = make_local_time(std::move(expression.arguments.back()), zone);
+  Expression& operand = expression.arguments.back();
+  operand = reads_only_date && is_start_of_date(operand, zone)
+                ? make_function("date_timestamp", kTimestampType, std::move(operand.arguments))
+                : make_local_time(std::move(operand), zone);
   if (!is_zoned_truncation) return;
   const Type type = std::exchange(expression.type, kTimestampType);
   expression = make_zone_conversion(kToInstant, type, std::move(expression), std::move(zone));
