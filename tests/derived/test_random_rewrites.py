@@ -14,6 +14,7 @@ from harness.oracle import capture_outcome
 from random_sql.derived_tables import (
     NULL_REPLACEMENTS,
     draw_copy,
+    draw_definition,
     draw_row_query,
     draw_schema_change,
     draw_similar_query,
@@ -95,7 +96,7 @@ def test_random_views(oracle, old_reader, seed, max_join_count):
     oracle.execute(make_schema(seed))
     views = {f"view_{index}": draw_view(generator, max_join_count) for index in range(5)}
     for name, view in views.items():
-        definition = view.format_query()
+        definition = draw_definition(generator, view)
         oracle.mpp.execute(
             f"CREATE MATERIALIZED VIEW {name} WITH (mpp.incremental) AS {definition}"
         )

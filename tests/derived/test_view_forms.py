@@ -1,5 +1,7 @@
 """Definitions as report authors and dbt models write them, and the queries that match them."""
 
+import uuid
+
 import pytest
 from psycopg import errors
 
@@ -54,6 +56,12 @@ def test_refusal_names_the_expression_and_has_a_hint(shipments):
         (f"SELECT count(s.ctid) FROM {star}", "s.ctid", "ordinary"),
         ("SELECT id + random() FROM shipments GROUP BY id", "random()", "queries"),
         ("SELECT count(*) FROM generate_series(1, 3) numbers", "numbers", "table"),
+        ("WITH top AS (TABLE shipments LIMIT 9) SELECT count(*) FROM top", "top", "select, filter"),
+        (
+            "SELECT sum(load) FROM (SELECT weight * 2 AS load FROM shipments) staged",
+            "sum((shipments.weight *",
+            "numeric",
+        ),
         ("SELECT day FROM shipments GROUP BY ROLLUP (1)", "grouping sets", "Group by all"),
     ]:
         with pytest.raises(errors.FeatureNotSupported) as error:
@@ -135,3 +143,80 @@ def test_truncated_date_is_right_in_each_time_zone(shipments, key):
     check_history(shipments, definition, [quarters], writes)
     shipments.execute("SET TIME ZONE 'Pacific/Kiritimati'")
     shipments.check_query("TABLE totals", [])
+
+
+STAGING_VIEWS = """
+CREATE VIEW staged AS SELECT id, carrier AS carrier_id, customer_id, coalesce(charge, 0) AS amount,
+    date_trunc('month', day)::date AS month, now() AS loaded_at FROM shipments WHERE id % 10 <> 0;
+CREATE VIEW enriched AS SELECT s.*, segment FROM staged s JOIN customers c ON c.id = customer_id
+"""
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "SELECT segment, month, sum(amount) FROM enriched GROUP BY 1, 2",
+        """WITH source AS (TABLE staged), clients (customer_id) AS (TABLE customers),
+            joined AS (SELECT * FROM source JOIN clients USING (customer_id)),
+            final AS (SELECT segment, month, sum(amount) AS total FROM joined GROUP BY 1, 2)
+        SELECT total * 2 AS doubled, month, segment FROM final WHERE total > 9 ORDER BY 1""",
+        """WITH rows AS (TABLE customers) SELECT segment, month, sum(amount) FROM rows c,
+            (WITH rows AS (TABLE staged) SELECT * FROM (TABLE rows) inner_rows) s
+        WHERE c.id = s.customer_id GROUP BY 1, 2""",
+    ],
+)
+def test_plain_views_and_ctes(shipments, definition):
+    shipments.execute(STAGING_VIEWS)
+    queries = [
+        "SELECT segment, sum(amount) FROM enriched WHERE month >= '1995-01-01' GROUP BY 1",
+        "SELECT sum(charge) FROM shipments s JOIN customers c ON c.id = customer_id"
+        " WHERE s.id % 10 <> 0",
+    ]
+    writes = ["DELETE FROM shipments WHERE carrier = 1", "UPDATE customers SET segment = id % 2"]
+    check_history(shipments, definition, queries, writes)
+
+
+def test_placement_names_a_key_of_an_aggregating_cte(shipments):
+    statement = """CREATE MATERIALIZED VIEW totals WITH (mpp.incremental, mpp.order_by = '{}') AS
+        WITH final AS (SELECT carrier, count(*) AS n FROM shipments GROUP BY 1)
+        SELECT n, carrier FROM final"""
+    with pytest.raises(errors.InvalidParameterValue, match="not a GROUP BY key"):
+        shipments.mpp.execute(statement.format("n"))
+    shipments.mpp.execute(statement.format("carrier"))
+    shipments.check_query("SELECT carrier, count(*) FROM shipments GROUP BY 1", ["totals"])
+
+
+def test_plain_view_below_an_incremental_view_keeps_its_query(shipments):
+    query = "SELECT carrier, charge FROM shipments"
+    shipments.execute(f"CREATE VIEW staged AS {query}; CREATE VIEW wrapper AS TABLE staged")
+    shipments.create_view("totals", "SELECT carrier, sum(charge) FROM wrapper GROUP BY 1")
+    shipments.execute(f"CREATE OR REPLACE VIEW staged AS {query}")
+    for prefix in [
+        "CREATE OR REPLACE VIEW staged AS",
+        'CREATE OR REPLACE RULE "_RETURN" AS ON SELECT TO staged DO INSTEAD',
+    ]:
+        with pytest.raises(errors.FeatureNotSupported, match='incremental view "totals" reads it'):
+            shipments.mpp.execute(f"{prefix} {query} WHERE id < 9")
+    shipments.check_query("TABLE totals", ["totals"])
+    shipments.mpp.execute("DROP MATERIALIZED VIEW totals")
+    shipments.mpp.execute(f"CREATE OR REPLACE VIEW staged AS {query} WHERE id < 9")
+
+
+def test_query_of_the_table_does_not_wait_for_a_plain_view(shipments, connect):
+    shipments.execute("CREATE VIEW staged AS TABLE shipments")
+    shipments.create_view("totals", "SELECT carrier, sum(charge) FROM staged GROUP BY 1")
+    with connect().transaction() as transaction:
+        transaction.connection.execute("ALTER VIEW staged RENAME TO renamed")
+        shipments.check_query("SELECT sum(charge) FROM shipments", ["totals"])
+
+
+def test_creation_needs_privileges_on_the_tables_below_views_and_ctes(shipments):
+    session = shipments.mpp
+    role = f"author_{uuid.uuid4().hex}"
+    (schema,) = session.execute("SELECT current_schema").fetchone()
+    session.execute(f"""CREATE ROLE {role}; GRANT ALL ON SCHEMA {schema} TO {role};
+        CREATE VIEW staged AS TABLE shipments; GRANT SELECT ON staged TO {role}; SET ROLE {role}""")
+    for source in ["staged", "(WITH source AS (TABLE shipments) TABLE source) rows"]:
+        with pytest.raises(errors.InsufficientPrivilege, match="table shipments"):
+            shipments.create_view("totals", f"SELECT count(*) FROM {source}")
+    session.execute(f"RESET ROLE; DROP OWNED BY {role}; DROP ROLE {role}")

@@ -26,6 +26,7 @@ DIMENSIONS = """
     CREATE TABLE items (item_id smallint PRIMARY KEY, brand text, rate numeric(6, 4))
         WITH (mpp.replicated);
     INSERT INTO items SELECT n, 'b' || n % 3, nullif(n, 2) / 7.0 FROM generate_series(0, 8) n;
+    CREATE VIEW staged_facts AS SELECT *, now() AS loaded_at FROM facts;
     CREATE TABLE tags AS SELECT n % 25 AS customer_id, n % 3 AS tag FROM generate_series(1, 40) n"""
 JOINS = {
     "c": "JOIN customers c ON c.customer_id = f.customer_id",
@@ -112,9 +113,9 @@ class Aggregation:
     aggregates: list[str]
     filters: list[str]
 
-    def format_query(self, grouping: str = "{}") -> str:
+    def format_query(self, grouping: str = "{}", source: str = "facts") -> str:
         columns = [f"{text} AS c{index}" for index, text in enumerate(self.keys + self.aggregates)]
-        clauses = [f"SELECT {', '.join(columns)} FROM facts f"]
+        clauses = [f"SELECT {', '.join(columns)} FROM {source} f"]
         clauses += [JOINS[alias] for alias in self.aliases]
         if self.filters:
             clauses.append(f"WHERE {' AND '.join(self.filters)}")
@@ -171,6 +172,18 @@ def draw_view(generator: random.Random, max_join_count: int) -> Aggregation:
     aggregates = [draw_aggregate(generator) for _ in range(generator.randint(1, 4))]
     filters = generator.sample(VIEW_FILTERS, int(generator.random() < 0.3))
     return Aggregation(aliases, keys, aggregates, filters)
+
+
+def draw_definition(generator: random.Random, view: Aggregation) -> str:
+    """Returns one of the equivalent ways to write `view`."""
+    return generator.choice(
+        [
+            *[view.format_query()] * 2,
+            view.format_query(source="staged_facts"),
+            f"""WITH source AS (TABLE staged_facts),
+                final AS ({view.format_query(source="source")}) TABLE final""",
+        ]
+    )
 
 
 def draw_similar_query(generator: random.Random, view: Aggregation) -> str:

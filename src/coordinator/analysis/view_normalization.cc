@@ -1,5 +1,7 @@
 #include "coordinator/analysis/view_normalization.h"
 
+#include "coordinator/analysis/subquery_inlining.h"
+
 extern "C" {
 #include "catalog/pg_proc_d.h"
 #include "catalog/pg_type_d.h"
@@ -54,7 +56,7 @@ Node* replace_date_truncation(Node* key) {
 }  // namespace
 
 Query* normalize_view_query(const Query* query) {
-  Query* result = copy_node(query);
+  Query* result = inline_subqueries(query, NoLock);
   foreach_node(RangeTblEntry, entry, result->rtable) {
     foreach_ptr(Node, key, entry->groupexprs) {
       Node* stored_key = replace_date_truncation(key);

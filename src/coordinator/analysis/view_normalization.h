@@ -6,9 +6,10 @@
 
 namespace mpp {
 
-// Returns a copy of `query`, whose groups can be merged to those of `query`. A key that is a
-// function of date_trunc(unit, date), and so depends on TimeZone, is replaced by the date's period.
-// C-style code.
+// Returns a copy of `query`, whose groups can be merged to those of `query`. Subqueries are
+// inlined; see subquery_inlining.h. A key that is a function of date_trunc(unit, date), and so
+// depends on TimeZone, is replaced by the date's period. The caller has locked the incremental view
+// or the plain views that it reads. C-style code.
 Query* normalize_view_query(const Query* query);
 
 }  // namespace mpp

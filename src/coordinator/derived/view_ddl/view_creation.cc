@@ -1,5 +1,6 @@
 #include "coordinator/derived/view_ddl/view_creation.h"
 
+#include "coordinator/analysis/subquery_inlining.h"
 #include "coordinator/ddl/placement_rules.h"
 #include "coordinator/ddl/utility_statement.h"
 #include "coordinator/derived/maintenance/maintenance.h"
@@ -104,8 +105,16 @@ const RangeVar* prepare_creation(UtilityCall& call, bool& needs_build) {
 
 }  // namespace
 
+void check_source_privileges(const Query* query) {
+  const Query* inlined = inline_subqueries(query, AccessShareLock);
+  foreach_node(RTEPermissionInfo, source, inlined->rteperminfos) source->checkAsUser = InvalidOid;
+  ExecCheckPermissions(inlined->rtable, inlined->rteperminfos, true);
+}
+
 void register_incremental_view(Oid view_oid, const PlacementOptions& options) {
   Query* query = get_view_query(view_oid);
+  // The locks keep the plain views from being replaced before this view is committed.
+  call_postgres([&] { inline_subqueries(query, AccessShareLock); });
   const AnalyzedView view = analyze_view_query(query);
   std::vector<Oid> source_oids;
   for (const ViewSource& source : view.definition.sources)
@@ -114,7 +123,7 @@ void register_incremental_view(Oid view_oid, const PlacementOptions& options) {
   if (!has_dump_settings()) std::ranges::for_each(source_oids, check_derived_source);
   const StorageDefinition storage{
       list_storage_columns(view),
-      choose_placement(OpenRelation(view_oid).get(), *query, view.definition, options)};
+      choose_placement(OpenRelation(view_oid).get(), *view.query, view.definition, options)};
   const Oid storage_oid = create_derived_view(view_oid, source_oids, storage).storage_oid;
   check_placement(OpenRelation(storage_oid).get(), storage.placement);
   write_view_label(OpenRelation(view_oid).get(), options);
@@ -145,8 +154,7 @@ void run_view_creation(UtilityCall call, UtilityStage next_stage) {
       const Oid schema_oid = RangeVarGetCreationNamespace(name);
       const bool exists = get_relname_relid(name->relname, schema_oid) != InvalidOid;
       // The query does not run, and a build checks no privilege.
-      const auto* query = castNode(Query, statement->query);
-      ExecCheckPermissions(query->rtable, query->rteperminfos, true);
+      check_source_privileges(castNode(Query, statement->query));
       next_stage(call);
       CommandCounterIncrement();
       return exists ? InvalidOid : get_relname_relid(name->relname, schema_oid);

@@ -5,6 +5,10 @@
 
 namespace mpp {
 
+// Requires that the current user can read what `query` reads, also through plain views. C-style
+// code.
+void check_source_privileges(const Query* query);
+
 // Makes the materialized view incremental, without building it. `options` name its output columns.
 // Throws Error or PostgresError.
 void register_incremental_view(Oid view_oid, const PlacementOptions& options);

@@ -1,5 +1,6 @@
 #include "coordinator/derived/view_ddl/view_statements.h"
 
+#include "coordinator/derived/view_ddl/plain_view_replacement.h"
 #include "coordinator/derived/view_ddl/view_creation.h"
 #include "coordinator/derived/view_ddl/view_label.h"
 #include "coordinator/derived_catalog/derived_catalog.h"
@@ -11,7 +12,6 @@
 extern "C" {
 #include "catalog/namespace.h"
 #include "commands/tablecmds.h"
-#include "executor/executor.h"
 #include "utils/lsyscache.h"
 }
 
@@ -106,8 +106,7 @@ bool apply_view_label(const SecLabelStmt& statement) {
     // The stored query checks the view's owner, whose grants a restore has yet to run. Each read
     // checks them again.
     const Query* query = get_view_query(view_oid);
-    foreach_node(RTEPermissionInfo, source, query->rteperminfos) source->checkAsUser = InvalidOid;
-    call_postgres([&] { ExecCheckPermissions(query->rtable, query->rteperminfos, true); });
+    call_postgres([&] { check_source_privileges(query); });
     if (has_dump_settings()) return register_existing_view(view.get(), statement.label);
     register_incremental_view(view_oid, parse_view_label(view.get(), statement.label));
   });
@@ -139,6 +138,7 @@ void run_view_statement(UtilityCall call, UtilityStage next_stage) {
       is_incremental_view(as<RefreshMatViewStmt>(statement)->relation))
     return refresh_view(*as<RefreshMatViewStmt>(statement));
   if (IsA(statement, SecLabelStmt) && apply_view_label(*as<SecLabelStmt>(statement))) return;
+  if (may_replace_plain_view(statement)) return replace_plain_view(call, next_stage);
   if (IsA(statement, AlterTableStmt)) check_alteration(*as<AlterTableStmt>(statement));
   if (IsA(statement, IndexStmt) && !as<IndexStmt>(statement)->transformed)
     refuse_incremental_view(as<IndexStmt>(statement)->relation, "create an index on");

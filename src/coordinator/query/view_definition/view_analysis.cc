@@ -19,7 +19,7 @@
 extern "C" {
 #include "catalog/pg_collation_d.h"
 #include "catalog/pg_type_d.h"
-#include "optimizer/optimizer.h"
+#include "parser/parsetree.h"
 #include "pgtime.h"
 #include "rewrite/prs2lock.h"
 #include "utils/inval.h"
@@ -54,7 +54,8 @@ void check_clauses(const Query& query) {
       {query.setOperations != nullptr, "UNION, INTERSECT or EXCEPT",
        "Create one view for each operand."},
       {query.jointree->fromlist == NIL, "a query without a table", "Use a plain view."},
-      {query.cteList != NIL, "WITH", "Name the tables in FROM."},
+      {query.hasRecursive, "WITH RECURSIVE", "Store its result in a table."},
+      {query.rowMarks != NIL, "FOR UPDATE or FOR SHARE", kReaderHint},
       {query.hasSubLinks, "a subquery in an expression",
        "Write it as a join, or group the view by the columns that it reads."},
       {query.hasWindowFuncs, "a window function", kReaderHint},
@@ -62,9 +63,8 @@ void check_clauses(const Query& query) {
       {query.distinctClause != NIL, "DISTINCT", "Use GROUP BY."},
       {query.groupingSets != NIL, "grouping sets",
        "Group by all their keys. Queries with grouping sets match such a view."},
-      {query.limitCount != nullptr || query.limitOffset != nullptr, "LIMIT or OFFSET", kReaderHint},
-      {!query.hasAggs && query.groupClause == NIL, "a query without GROUP BY or an aggregate",
-       "To store a table's rows by another key, use CREATE INDEX ... USING mpp_copy."}};
+      {query.limitCount != nullptr || query.limitOffset != nullptr, "LIMIT or OFFSET",
+       kReaderHint}};
   for (const auto& [is_used, feature, hint] : features) {
     if (is_used) throw UnsupportedView(feature, hint);
   }
@@ -106,17 +106,15 @@ class ViewAnalyzer {
 
   AnalyzedView analyze_view() {
     check_clauses(*query_);
+    add_sources(as_node(query_->jointree));
+    if (!query_->hasAggs && query_->groupClause == NIL) {
+      throw UnsupportedView(
+          "a query without GROUP BY or an aggregate",
+          "To store a table's rows by another key, use CREATE INDEX ... USING mpp_copy.");
+    }
     List* keys = NIL;
     foreach_node(RangeTblEntry, entry, query_->rtable) {
       if (entry->rtekind == RTE_GROUP) keys = entry->groupexprs;
-      if (entry->rtekind == RTE_GROUP || entry->rtekind == RTE_JOIN) continue;
-      if (entry->rtekind != RTE_RELATION || entry->tablesample != nullptr || !entry->inh) {
-        throw UnsupportedView(
-            fmt::format("a FROM item that is not a whole table: {}", entry->eref->aliasname),
-            "Name a table, without ONLY or TABLESAMPLE.");
-      }
-      source_indexes_[foreach_current_index(entry) + 1] = view_.sources.size();
-      view_.sources.push_back({entry->relid});
     }
     visit_descendants(
         query_, [&](Node* node, Index) { check_functions(query_, node, /*is_stored=*/false); });
@@ -145,7 +143,7 @@ class ViewAnalyzer {
       if (column.role == StoredRole::kSum) add_sum_counts(column);
       add_column(std::move(column), argument);
     }
-    return {std::move(view_), std::move(arguments_)};
+    return {query_, std::move(view_), std::move(arguments_)};
   }
 
  private:
@@ -162,6 +160,23 @@ class ViewAnalyzer {
     } catch (const UnsupportedQuery& feature) {
       refuse_node(node, feature.what(), hint);
     }
+  }
+
+  void add_sources(Node* join_tree) {
+    visit_descendants(join_tree, [&](Node* node, Index depth) {
+      if (!IsA(node, RangeTblRef) || depth > 0) return;
+      const int index = as<RangeTblRef>(node)->rtindex;
+      const RangeTblEntry& entry = *rt_fetch(index, query_->rtable);
+      if (entry.rtekind != RTE_RELATION || entry.tablesample != nullptr || !entry.inh) {
+        throw UnsupportedView(
+            fmt::format("a FROM item that is not a whole table: {}", entry.eref->aliasname),
+            entry.rtekind == RTE_SUBQUERY
+                ? "A view, CTE or subquery below the aggregation can only select, filter and join."
+                : "Name a table, without ONLY or TABLESAMPLE.");
+      }
+      source_indexes_[index] = view_.sources.size();
+      view_.sources.push_back({entry.relid});
+    });
   }
 
   void add_source_column(Var& variable) {
@@ -185,7 +200,6 @@ class ViewAnalyzer {
   }
 
   Expression bind_value(Node* node, bool is_condition = false) {
-    node = call_postgres([&] { return flatten_join_alias_vars(nullptr, query_, node); });
     visit_descendants(node, [&](Node* part, Index) {
       check_functions(query_, part, /*is_stored=*/true);
       if (IsA(part, Var)) add_source_column(*as<Var>(part));

@@ -12,6 +12,8 @@ namespace mpp {
 Query* get_view_query(Oid view_oid);
 
 struct AnalyzedView {
+  // The result of normalize_view_query().
+  Query* query = nullptr;
   ViewDefinition definition;
   // For each stored column: an expression with the PostgreSQL type of a key or an extreme.
   std::vector<Node*> arguments;

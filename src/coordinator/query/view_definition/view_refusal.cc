@@ -10,10 +10,8 @@ namespace mpp {
 namespace {
 
 const char* deparse_view_expression(Query* query, Node* expression) {
-  expression = call_postgres([&] {
-    Node* ungrouped = flatten_group_exprs(nullptr, query, copy_node(expression));
-    return copy_node(flatten_join_alias_vars(nullptr, query, ungrouped));
-  });
+  expression =
+      call_postgres([&] { return copy_node(flatten_group_exprs(nullptr, query, expression)); });
   // The deparser's context for plans has no column names of joins.
   visit_descendants(expression, [](Node* node, Index) {
     if (IsA(node, Var)) as<Var>(node)->varnosyn = 0;
@@ -21,7 +19,11 @@ const char* deparse_view_expression(Query* query, Node* expression) {
   return call_postgres([&] {
     PlannedStmt* statement = makeNode(PlannedStmt);
     statement->rtable = query->rtable;
-    Bitmapset* indexes = bms_add_range(nullptr, 1, list_length(query->rtable));
+    Bitmapset* indexes = nullptr;
+    foreach_node(RangeTblEntry, entry, query->rtable) {
+      if (entry->rtekind == RTE_RELATION)
+        indexes = bms_add_member(indexes, foreach_current_index(entry) + 1);
+    }
     List* context = deparse_context_for_plan_tree(
         statement, select_rtable_names_for_explain(query->rtable, indexes));
     return deparse_expression(expression, context, /*forceprefix=*/true, /*showimplicit=*/false);
