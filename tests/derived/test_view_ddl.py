@@ -103,7 +103,7 @@ def test_unsupported_definitions(session):
         ("SELECT paid_at::date FROM sales GROUP BY 1", "not immutable"),
         ("SELECT count(DISTINCT store) FROM sales", "DISTINCT"),
         ("SELECT stddev(price) FROM sales", "stddev"),
-        ("SELECT count(*) FROM sales a LEFT JOIN sales b USING (id)", "outer join"),
+        ("SELECT count(*) FROM sales a FULL JOIN sales b USING (id)", "outer join"),
         ("SELECT count(*) FROM v", "materialized view"),
         ("SELECT count(*)", "without a table"),
     ]:

@@ -1,9 +1,12 @@
 """Definitions as report authors and dbt models write them, and the queries that match them."""
 
 import uuid
+from collections import Counter
 
 import pytest
 from psycopg import errors
+
+from harness.derived_storage import list_read_derived_tables
 
 SCHEMA = """
 CREATE TABLE customers (id integer PRIMARY KEY, segment text NOT NULL, region_id integer,
@@ -220,3 +223,79 @@ def test_creation_needs_privileges_on_the_tables_below_views_and_ctes(shipments)
         with pytest.raises(errors.InsufficientPrivilege, match="table shipments"):
             shipments.create_view("totals", f"SELECT count(*) FROM {source}")
     session.execute(f"RESET ROLE; DROP OWNED BY {role}; DROP ROLE {role}")
+
+
+SNOWFLAKE = """shipments s LEFT JOIN customers c ON c.id = s.customer_id
+    LEFT JOIN regions r ON r.id = c.region_id AND r.name <> 'region 3'"""
+DIMENSION_WRITES = [
+    "INSERT INTO customers VALUES (10, 'new', 1, 2), (40, 'unused', 2, 3)",
+    "DELETE FROM customers WHERE id < 3; UPDATE shipments SET customer_id = 1 WHERE id % 7 = 0",
+    "UPDATE customers SET id = 11, region_id = 4 WHERE id = 3; INSERT INTO regions VALUES (4, 'x')",
+    "DELETE FROM regions; DELETE FROM shipments WHERE carrier = 4",
+]
+
+
+def test_left_joins(shipments):
+    totals = "count(*) n, sum(charge * rate) s, avg(rate) a, count(segment) c"
+    month = "date_trunc('month', day)"
+    definition = f"SELECT segment, name, customer_id, {month}, {totals} FROM {SNOWFLAKE}"
+    queries = [
+        f"SELECT coalesce(segment, 'none'), {totals} FROM {SNOWFLAKE} GROUP BY 1",
+        f"SELECT name, {totals} FROM {SNOWFLAKE} WHERE day > '1994-12-11' GROUP BY 1",
+        f"SELECT {totals} FROM {SNOWFLAKE} WHERE customer_id = 4",
+        f"SELECT {totals} FROM {SNOWFLAKE} WHERE segment = 's1' AND day < '1995-02-11'",
+        f"SELECT {totals} FROM {SNOWFLAKE.replace('LEFT ', '')}",
+    ]
+    check_history(shipments, f"{definition} GROUP BY 1, 2, 3, 4", queries, DIMENSION_WRITES)
+    for source in [
+        f"{SNOWFLAKE} AND r.id > 1",
+        SNOWFLAKE.replace("s.customer_id", "s.customer_id AND segment = 's1'"),
+        SNOWFLAKE.replace("AND r.name <> 'region 3'", ""),
+    ]:
+        shipments.check_query(f"SELECT count(*), count(name) FROM {source}", [])
+
+
+def test_left_join_stays_right_without_its_unique_key(shipments):
+    definition = f"SELECT segment, count(*), sum(charge) FROM {SNOWFLAKE} GROUP BY 1"
+    shipments.create_view("totals", definition)
+    shipments.execute("ALTER TABLE customers DROP CONSTRAINT customers_pkey")
+    for write in [
+        "INSERT INTO customers VALUES (4, 'twin', 1, 1), (12, 'a', 1, 1), (12, 'a', 1, 1)",
+        "DELETE FROM customers WHERE id = 12 OR segment = 's1'",
+    ]:
+        shipments.execute(write)
+        shipments.assert_same_result("TABLE totals")
+        shipments.mpp.execute("SELECT mpp.advance_view('totals')")
+        shipments.check_query("TABLE totals", ["totals"])
+
+
+def test_left_join_to_a_plain_view(shipments):
+    shipments.execute("""CREATE VIEW clients AS SELECT id AS customer_id, rate * 2 AS twice,
+        coalesce(region_id, 0) AS region FROM customers WHERE id <> 5""")
+    query = "SELECT {}, count(*) FROM shipments LEFT JOIN {} USING (customer_id) GROUP BY 1"
+    check_history(shipments, query.format("twice", "clients"), [], DIMENSION_WRITES[:2])
+    with pytest.raises(errors.FeatureNotSupported, match="clients"):
+        shipments.create_view("refused", query.format("region", "clients"))
+    # The COALESCE differs for the shipments without a customer.
+    renamed = "(SELECT id AS customer_id, region_id FROM customers WHERE id <> 5) c"
+    shipments.create_view("regional", query.format("coalesce(region_id, 0)", renamed))
+    shipments.check_query(query.format("region", "clients"), [])
+
+
+def test_dump_and_restore_of_all_forms(cluster, tmp_path):
+    query = """SELECT month, name, sum(amount) FROM enriched
+        LEFT JOIN regions r ON r.id = carrier_id GROUP BY 1, 2"""
+    for database in ["dumped_forms", "restored_forms"]:
+        cluster.execute(f"CREATE DATABASE {database}")
+    with cluster.connect(dbname="dumped_forms") as session:
+        session.execute(f"{SCHEMA}; {STAGING_VIEWS}")
+        expected_rows = Counter(session.execute(query))
+        session.execute(f"CREATE MATERIALIZED VIEW totals WITH (mpp.incremental) AS {query}")
+    cluster.run_client("pg_dump", "-Fc", "-f", tmp_path / "dump", "dumped_forms")
+    cluster.run_client("pg_restore", "-1", "-d", "restored_forms", tmp_path / "dump")
+    with cluster.connect(dbname="restored_forms") as session:
+        session.execute("SET mpp.force_view_rewrite = on; SELECT mpp.advance_view('totals')")
+        assert list_read_derived_tables(session, "TABLE totals") == ["totals"]
+        assert Counter(session.execute("TABLE totals")) == expected_rows
+    for database in ["dumped_forms", "restored_forms"]:
+        cluster.execute(f"DROP DATABASE {database}")

@@ -112,11 +112,15 @@ class Aggregation:
     keys: list[str]
     aggregates: list[str]
     filters: list[str]
+    left_joined_aliases: frozenset[str] = frozenset()
 
     def format_query(self, grouping: str = "{}", source: str = "facts") -> str:
         columns = [f"{text} AS c{index}" for index, text in enumerate(self.keys + self.aggregates)]
         clauses = [f"SELECT {', '.join(columns)} FROM {source} f"]
-        clauses += [JOINS[alias] for alias in self.aliases]
+        for alias in self.aliases:
+            clauses.append(
+                f"LEFT {JOINS[alias]}" if alias in self.left_joined_aliases else JOINS[alias]
+            )
         if self.filters:
             clauses.append(f"WHERE {' AND '.join(self.filters)}")
         if self.keys:
@@ -171,7 +175,8 @@ def draw_view(generator: random.Random, max_join_count: int) -> Aggregation:
     keys += draw_subset(generator, list_dimension_keys(aliases), 2)
     aggregates = [draw_aggregate(generator) for _ in range(generator.randint(1, 4))]
     filters = generator.sample(VIEW_FILTERS, int(generator.random() < 0.3))
-    return Aggregation(aliases, keys, aggregates, filters)
+    left_joined_aliases = frozenset(alias for alias in aliases if generator.random() < 0.4)
+    return Aggregation(aliases, keys, aggregates, filters, left_joined_aliases)
 
 
 def draw_definition(generator: random.Random, view: Aggregation) -> str:
@@ -210,8 +215,12 @@ def draw_similar_query(generator: random.Random, view: Aggregation) -> str:
     if generator.random() < 0.12:
         filters[:1] = generator.sample(VIEW_FILTERS, generator.randint(0, 1))
     grouping = generator.choice(["{}", "{}", "{}", "ROLLUP ({})", "CUBE ({})"])
-    query = Aggregation(view.aliases + aliases, keys, aggregates, filters).format_query(grouping)
-    if generator.random() < 0.1:
+    left_joined_aliases = frozenset(
+        a for a in sorted(view.left_joined_aliases) if generator.random() < 0.8
+    )
+    similar = Aggregation(view.aliases + aliases, keys, aggregates, filters, left_joined_aliases)
+    query = similar.format_query(grouping)
+    if not left_joined_aliases and generator.random() < 0.1:
         query = query.replace(" JOIN", generator.choice([" LEFT JOIN", " RIGHT JOIN"]), 1)
     return generator.choice(
         [
@@ -283,6 +292,7 @@ def draw_write(generator: random.Random) -> str:
             f"UPDATE customers SET segment = 's{first_id % 3}' WHERE customer_id = {number}",
             f"UPDATE customers SET note = 'n{first_id}' WHERE customer_id = {number}",
             f"DELETE FROM customers WHERE customer_id = {number}",
+            f"INSERT INTO customers VALUES ({number}, 's0') ON CONFLICT DO NOTHING",
             f"UPDATE items SET brand = 'b{first_id % 3}', rate = 0.5 WHERE item_id = {number % 9}",
             f"INSERT INTO tags VALUES ({number}, {first_id % 3})",
         ]

@@ -4,6 +4,7 @@ extern "C" {
 #include "catalog/pg_class_d.h"
 #include "catalog/pg_rewrite_d.h"
 #include "miscadmin.h"
+#include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
@@ -70,6 +71,19 @@ Query* inline_entry_query(const RangeTblEntry& entry, const InliningScope& scope
   return nullptr;
 }
 
+// Returns whether each column of entry `index` that `query` reads above an outer join is NULL if
+// the tables of its `subquery` are.
+bool propagates_nulls(Query* query, int index, const Query& subquery) {
+  const List* columns = pull_vars_of_level(as_node(query), 0);
+  foreach_node(Var, column, columns) {
+    if (column->varno != index || column->varnullingrels == nullptr) continue;
+    if (column->varattno <= 0) return false;
+    Node* value = as_node(get_tle_by_resno(subquery.targetList, column->varattno)->expr);
+    if (!contain_var_clause(value) || contain_nonstrict_functions(value)) return false;
+  }
+  return true;
+}
+
 // Moves the range table of `subquery` to `query`, and replaces the columns of entry `index`.
 void merge_entry(Query* query, int index, Query* subquery) {
   OffsetVarNodes(as_node(subquery), list_length(query->rtable), 0);
@@ -120,17 +134,17 @@ Query* inline_level(const Query* original, InliningScope scope) {
   if (!has_plain_clauses(*query)) return query;
   rewrite_clauses(query,
                   [&](Node* clause) { return flatten_join_alias_vars(nullptr, query, clause); });
+  foreach_node(RangeTblEntry, entry, query->rtable) entry->joinaliasvars = NIL;
   const int entry_count = list_length(query->rtable);
   List* merged_trees = NIL;
   for (int index = 1; index <= entry_count; ++index) {
     merged_trees = lappend(merged_trees, nullptr);
     RangeTblEntry* entry = rt_fetch(index, query->rtable);
-    entry->joinaliasvars = NIL;
     Query* subquery = inline_entry_query(*entry, scope);
     if (subquery == nullptr) continue;
     entry->rtekind = RTE_SUBQUERY;
     entry->subquery = subquery;
-    if (!has_plain_clauses(*subquery)) continue;
+    if (!has_plain_clauses(*subquery) || !propagates_nulls(query, index, *subquery)) continue;
     if (!is_aggregation(*subquery)) {
       merge_entry(query, index, subquery);
       llast(merged_trees) = subquery->jointree;

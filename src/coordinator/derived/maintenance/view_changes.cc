@@ -17,9 +17,9 @@ double estimate_source_rows(const DerivedTable& view, Oid source_oid) {
   return row_count;
 }
 
-bool is_join_key(const ViewDefinition& definition, const ScanColumn& column) {
+bool is_join_key(std::span<const Expression> conditions, const ScanColumn& column) {
   return column.schema.type.id != TypeId::kOpaque &&
-         std::ranges::any_of(definition.filters, [&](const Expression& filter) {
+         std::ranges::any_of(conditions, [&](const Expression& filter) {
            return is_column_equality(filter) &&
                   std::ranges::count(filter.arguments, column.column_id, &Expression::column_id) >
                       0;
@@ -102,7 +102,7 @@ void ViewChanges::list_changed_keys(const ViewDefinition& definition, size_t sou
   std::vector<size_t> key_indexes;
   std::vector<ColumnId> keys;
   for (const ScanColumn& column : source.columns) {
-    if (is_join_key(definition, column)) {
+    if (is_join_key(source.left_join ? source.left_join->conditions : definition.filters, column)) {
       key_indexes.push_back(columns.size());
       keys.push_back(changes.columns[columns.size()]);
     }

@@ -34,7 +34,7 @@ std::vector<Oid> list_dimensions(const ViewPattern& view, const BoundQuery& boun
     const TableInfo& info = infos[table - bound.tables.begin()];
     const auto is_joined = [&](ColumnNumber number) {
       return source.columns.contains(number) &&
-             view.joined_columns.contains(source.columns.at(number));
+             (source.left_join || view.joined_columns.contains(source.columns.at(number)));
     };
     const bool is_dimension = info.placement == Placement::kReplicated ||
                               std::ranges::any_of(info.unique_keys, [&](const auto& key) {

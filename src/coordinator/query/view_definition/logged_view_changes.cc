@@ -80,12 +80,16 @@ std::optional<LoggedViewChanges> select_changes_after_groups(const DerivedTable&
   if (!reader.snapshot.is_at_or_after(target)) return std::nullopt;
   LoggedViewChanges changes = select_source_changes(view, target, reader);
   if (changes.sources.size() < view.sources.size()) return std::nullopt;
-  // The nodes do not retain `target`. With two changed sources, a change term would read it.
+  // The nodes do not retain `target`. With two changed sources, or a changed nullable one, a change
+  // term would read it.
   const std::shared_ptr<const ViewDefinition> definition = get_view_definition(view.object_oid);
   const auto is_changed = [&](const ViewSource& source) {
     return !changes.sources.at(source.relation_id).empty();
   };
   if (std::ranges::count_if(definition->sources, is_changed) > 1) return std::nullopt;
+  for (const ViewSource& source : definition->sources) {
+    if (source.left_join && is_changed(source)) return std::nullopt;
+  }
   return changes;
 }
 

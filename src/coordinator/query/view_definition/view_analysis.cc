@@ -17,6 +17,7 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "catalog/pg_class_d.h"
 #include "catalog/pg_collation_d.h"
 #include "catalog/pg_type_d.h"
 #include "parser/parsetree.h"
@@ -129,6 +130,9 @@ class ViewAnalyzer {
       if (!are_equal_values_identical(*key.argument))
         add_hidden_key(get_identity_key(*key.argument));
     }
+    for (const ViewSource& source : view_.sources) {
+      if (source.left_join) add_hidden_key(source.left_join->is_unmatched);
+    }
     for (Node* clause : {as_node(query_->targetList), query_->havingQual}) {
       if (clause == nullptr) continue;
       visit_descendants(clause, [&](Node* node, Index) {
@@ -136,6 +140,10 @@ class ViewAnalyzer {
         name_refusals(node, "Use count, sum, avg, min, max, bool_and or bool_or.",
                       [&] { add_aggregate(*as<Aggref>(node)); });
       });
+    }
+    for (const ViewSource& source : view_.sources) {
+      if (!source.left_join) continue;
+      for (const ScanColumn& column : source.columns) not_null_columns_.erase(column.column_id);
     }
     view_.key_count = view_.columns.size();
     add_column({StoredRole::kCount, kInt64Type}, nullptr);
@@ -171,7 +179,9 @@ class ViewAnalyzer {
         throw UnsupportedView(
             fmt::format("a FROM item that is not a whole table: {}", entry.eref->aliasname),
             entry.rtekind == RTE_SUBQUERY
-                ? "A view, CTE or subquery below the aggregation can only select, filter and join."
+                ? "A view, CTE or subquery below the aggregation can only select, filter and join. "
+                  "Compute constants, CASE and COALESCE after a LEFT JOIN, not on its nullable "
+                  "side."
                 : "Name a table, without ONLY or TABLESAMPLE.");
       }
       source_indexes_[index] = view_.sources.size();
@@ -222,14 +232,47 @@ class ViewAnalyzer {
       foreach_ptr(Node, child, as<FromExpr>(item)->fromlist) add_conditions(child);
       condition = as<FromExpr>(item)->quals;
     } else if (const auto* join = as<JoinExpr>(item); IsA(item, JoinExpr)) {
-      if (join->jointype != JOIN_INNER) {
-        throw UnsupportedView("an outer join",
-                              "Group the view by the join's key, and join it in the query.");
-      }
+      if (join->jointype == JOIN_LEFT) return add_left_join(*join);
+      if (join->jointype != JOIN_INNER)
+        throw UnsupportedView("a right or full outer join", "Write it as a LEFT JOIN.");
       for (Node* child : {join->larg, join->rarg}) add_conditions(child);
       condition = join->quals;
     }
     if (condition != nullptr) view_.filters.push_back(bind_value(condition, /*is_condition=*/true));
+  }
+
+  void add_left_join(const JoinExpr& join) {
+    add_conditions(join.larg);
+    Node* item = join.rarg;
+    std::vector<Node*> clauses{join.quals};
+    while (IsA(item, FromExpr) && list_length(as<FromExpr>(item)->fromlist) == 1) {
+      clauses.push_back(as<FromExpr>(item)->quals);
+      item = as_node(linitial(as<FromExpr>(item)->fromlist));
+    }
+    if (!IsA(item, RangeTblRef))
+      throw UnsupportedView("a join on the nullable side of an outer join",
+                            "Write one LEFT JOIN for each table.");
+    const int index = as<RangeTblRef>(item)->rtindex;
+    const RangeTblEntry& entry = *rt_fetch(index, query_->rtable);
+    ViewSource& source = view_.sources[source_indexes_.at(index)];
+    std::vector<Expression> conditions;
+    for (Node* clause : clauses) {
+      if (clause != nullptr) conditions.push_back(bind_value(clause, /*is_condition=*/true));
+    }
+    const Expression condition = make_and(conditions);
+    const auto key = std::ranges::find_if(source.columns, [&](const ScanColumn& column) {
+      return is_null_rejecting(condition, {column.column_id});
+    });
+    if (entry.relkind == RELKIND_PARTITIONED_TABLE || key == source.columns.end()) {
+      throw UnsupportedView(
+          fmt::format("a LEFT JOIN {}: {}",
+                      key == source.columns.end() ? "that compares no column of its table"
+                                                  : "to a partitioned table",
+                      entry.eref->aliasname),
+          "Group the view by the join's columns, and join that table in the query.");
+    }
+    source.left_join = {split_conjuncts(std::move(conditions)),
+                        make_is_null(make_column(key->column_id, key->schema.type))};
   }
 
   void add_key(const SortGroupClause& clause, Node* key) {
@@ -251,10 +294,12 @@ class ViewAnalyzer {
     return index;
   }
 
-  // Precondition: only keys have been added. `value` is a text.
+  // Precondition: only keys have been added. `value` is a text or a boolean.
   size_t add_hidden_key(Expression value) {
-    Node* placeholder =
-        call_postgres([] { return as_node(makeNullConst(TEXTOID, -1, C_COLLATION_OID)); });
+    Node* placeholder = call_postgres([&] {
+      return value.type.id == TypeId::kBool ? makeBoolConst(false, true)
+                                            : as_node(makeNullConst(TEXTOID, -1, C_COLLATION_OID));
+    });
     return add_column({StoredRole::kKey, value.type, std::move(value)}, placeholder);
   }
 

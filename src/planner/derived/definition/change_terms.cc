@@ -54,22 +54,59 @@ Expression make_stored_value(const StoredColumn& column, const std::optional<Exp
   return column.filter ? make_conditional(*column.filter, std::move(value), otherwise) : value;
 }
 
-// The last column of inputs[signed_index], if there is such an input, is the sign.
+void map_source_columns(const ViewSource& source, const SignedRows& rows, ColumnMap& columns) {
+  for (size_t position = 0; position < source.columns.size(); ++position)
+    columns[source.columns[position].column_id] = rows.columns[position];
+}
+
+PlanNode make_join(JoinKind kind, std::vector<Expression> conditions, const ColumnMap& columns,
+                   PlanNode left, PlanNode right) {
+  for (Expression& condition : conditions) rename_columns(condition, columns);
+  return make_node(JoinOperator{.kind = kind, .conditions = std::move(conditions)}, std::move(left),
+                   std::move(right));
+}
+
+// The changed source of a term.
+struct TermChange {
+  size_t source_index = 0;
+  Expression sign;
+  // Conditions on the source's columns that all its net changes meet.
+  std::vector<Expression> filters;
+  // For the nullable side of a left join: the term has only the rows that match one of these.
+  std::optional<SignedRows> matched_changes;
+};
+
 SignedRows join_sources(QueryPlan& plan, const ViewDefinition& view, std::vector<SignedRows> inputs,
-                        size_t signed_index, std::vector<Expression> filters = {}) {
+                        std::optional<TermChange> change) {
   ColumnMap columns;
   SignedRows rows;
-  std::optional<Expression> sign;
   for (size_t index = 0; index < inputs.size(); ++index) {
-    SignedRows& input = inputs[index];
-    for (size_t position = 0; position < view.sources[index].columns.size(); ++position) {
-      columns[view.sources[index].columns[position].column_id] = input.columns[position];
-    }
-    if (index == signed_index) sign = make_column(plan, input.columns.back());
-    rows.node = index == 0 ? std::move(input.node)
-                           : make_node(JoinOperator{}, std::move(rows.node), std::move(input.node));
+    map_source_columns(view.sources[index], inputs[index], columns);
+    if (view.sources[index].left_join) continue;
+    PlanNode& input = inputs[index].node;
+    rows.node = index == 0 ? std::move(input)
+                           : make_node(JoinOperator{}, std::move(rows.node), std::move(input));
   }
-  filters.insert(filters.begin(), view.filters.begin(), view.filters.end());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const ViewSource& source = view.sources[index];
+    if (!source.left_join) continue;
+    if (change && change->source_index == index) {
+      ColumnMap change_columns = columns;
+      map_source_columns(source, *change->matched_changes, change_columns);
+      std::vector<Expression> conditions = std::exchange(change->filters, {});
+      std::ranges::copy(source.left_join->conditions, std::back_inserter(conditions));
+      rows.node = make_join(JoinKind::kSemi, std::move(conditions), change_columns,
+                            std::move(rows.node), std::move(change->matched_changes->node));
+    }
+    rows.node = make_join(JoinKind::kLeft, source.left_join->conditions, columns,
+                          std::move(rows.node), std::move(inputs[index].node));
+  }
+  std::vector<Expression> filters = view.filters;
+  std::optional<Expression> sign;
+  if (change) {
+    std::ranges::move(change->filters, std::back_inserter(filters));
+    sign = std::move(change->sign);
+  }
   for (Expression& filter : filters) rename_columns(filter, columns);
   std::vector<NamedExpression> projection;
   for (StoredColumn column : view.columns) {
@@ -128,7 +165,7 @@ SignedRows make_target_rows(QueryPlan& plan, const ViewDefinition& view,
   std::vector<SignedRows> inputs;
   for (const ViewSource& source : view.sources)
     inputs.push_back(scan_source(source, SourceVersions::kTarget));
-  return join_sources(plan, view, std::move(inputs), view.sources.size());
+  return join_sources(plan, view, std::move(inputs), std::nullopt);
 }
 
 std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition& view,
@@ -151,23 +188,36 @@ std::vector<SignedRows> make_change_terms(QueryPlan& plan, const ViewDefinition&
     return handlings[index] == ChangeHandling::kJoined ? changes
                                                        : net_changes(plan, std::move(changes));
   };
-  std::vector<SignedRows> terms;
-  for (size_t changed_index = 0; changed_index < view.sources.size(); ++changed_index) {
-    if (is_unchanged(changed_index)) continue;
+  const auto scan_inputs = [&](size_t changed_index, SourceVersions changed_versions) {
     std::vector<SignedRows> inputs;
     for (size_t index = 0; index < view.sources.size(); ++index) {
-      inputs.push_back(
-          index == changed_index
-              ? scan_changes(index)
-              : scan_source(view.sources[index],
-                            get_rank(index) < get_rank(changed_index) || is_unchanged(index)
-                                ? kTarget
-                                : kBase));
+      const SourceVersions versions =
+          index == changed_index                                             ? changed_versions
+          : get_rank(index) < get_rank(changed_index) || is_unchanged(index) ? kTarget
+                                                                             : kBase;
+      inputs.push_back(versions == kChanges ? scan_changes(index)
+                                            : scan_source(view.sources[index], versions));
     }
-    const auto filters = change_filters.find(changed_index);
-    terms.push_back(join_sources(
-        plan, view, std::move(inputs), changed_index,
-        filters == change_filters.end() ? std::vector<Expression>() : filters->second));
+    return inputs;
+  };
+  std::vector<SignedRows> terms;
+  for (size_t index = 0; index < view.sources.size(); ++index) {
+    if (is_unchanged(index)) continue;
+    TermChange change{index};
+    if (change_filters.contains(index)) change.filters = change_filters.at(index);
+    if (!view.sources[index].left_join) {
+      std::vector<SignedRows> inputs = scan_inputs(index, kChanges);
+      change.sign = make_column(plan, inputs[index].columns.back());
+      terms.push_back(join_sources(plan, view, std::move(inputs), std::move(change)));
+      continue;
+    }
+    // A left join is not linear in its nullable side. The rows that match a change are joined
+    // with both versions, which needs no unique key.
+    for (const SourceVersions versions : {kTarget, kBase}) {
+      change.sign = make_int64(versions == kTarget ? 1 : -1);
+      change.matched_changes = scan_changes(index);
+      terms.push_back(join_sources(plan, view, scan_inputs(index, versions), change));
+    }
   }
   if (std::ranges::count(handlings, ChangeHandling::kRefused) == 0) return terms;
   if (terms.empty()) {

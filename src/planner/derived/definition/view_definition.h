@@ -1,11 +1,19 @@
 #pragma once
 
-// What an incremental view stores: signed partial aggregates of an inner join, with any number of
+// What an incremental view stores: signed partial aggregates of a join, with any number of
 // rows per group. The definition belongs to no plan; its expressions read only source columns.
 
 #include "execution/plan.h"
 
 namespace mpp {
+
+// The left join of which a source is the nullable side.
+struct ViewLeftJoin {
+  // Conjuncts on this source and earlier ones.
+  std::vector<Expression> conditions;
+  // A hidden key, which is true exactly for the rows without a match.
+  Expression is_unmatched;
+};
 
 // One occurrence of a table in the view's FROM clause.
 struct ViewSource {
@@ -13,6 +21,7 @@ struct ViewSource {
   uint32_t relation_id = 0;
   // The columns that the view reads, with the named table's numbers and types.
   std::vector<ScanColumn> columns;
+  std::optional<ViewLeftJoin> left_join;
 };
 
 enum class StoredRole : uint8_t {
@@ -49,7 +58,7 @@ struct StoredColumn {
 
 struct ViewDefinition {
   std::vector<ViewSource> sources;
-  // The conjuncts of WHERE and of all join conditions.
+  // The conjuncts of WHERE and of the inner joins. They apply after the left joins.
   std::vector<Expression> filters;
   // Column `index` has the number `index + 1` in the storage table. The keys are first, in the
   // order of GROUP BY and followed by hidden ones, and column `key_count` counts all rows.

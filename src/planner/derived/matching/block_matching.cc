@@ -1,6 +1,7 @@
 #include "planner/derived/matching/block_matching.h"
 
 #include "planner/derived/matching/implication.h"
+#include "planner/derived/matching/left_join_matching.h"
 #include "planner/predicates.h"
 
 namespace mpp {
@@ -24,10 +25,11 @@ class BlockMatcher {
       rejection_reason_ = complete_match(match);
       return rejection_reason_.empty() ? std::optional(std::move(match)) : std::nullopt;
     }
-    const RelationId relation_id = pattern_.sources[input_indexes_.size()].relation_id;
+    const PatternSource& source = pattern_.sources[input_indexes_.size()];
     for (size_t index = 0; index < block_.inputs.size(); ++index) {
-      if (block_.inputs[index].relation_id != relation_id || contains(input_indexes_, index) ||
-          ++step_count_ > kMaxAssignmentStepCount) {
+      const BlockInput& input = block_.inputs[index];
+      if (input.relation_id != source.relation_id || (input.join_index && !source.left_join) ||
+          contains(input_indexes_, index) || ++step_count_ > kMaxAssignmentStepCount) {
         continue;
       }
       input_indexes_.push_back(index);
@@ -58,11 +60,19 @@ class BlockMatcher {
     for (const Expression& filter : pattern_.filters) {
       if (!is_implied(filter, conjuncts)) return "the query does not imply its filter";
     }
+    if (!match_left_joins(block_, match.mapping, input_indexes_, conjuncts))
+      return "the query has other conditions for one of its left joins";
     if (!derive_source_filters(match, conjuncts) ||
         !derive_expressions(match.mapping, match.filters)) {
       return kFilterReason;
     }
-    match.joins = block_.joins;
+    for (size_t join_index = 0; join_index < block_.joins.size(); ++join_index) {
+      const auto is_nullable_side = [&](size_t index) {
+        return block_.inputs[index].join_index == join_index;
+      };
+      if (std::ranges::none_of(input_indexes_, is_nullable_side))
+        match.joins.push_back(block_.joins[join_index]);
+    }
     match.expansions = block_.expansions;
     for (auto* operators : {&match.joins, &match.expansions}) {
       for (RowWiseOperator& operation : *operators) {
@@ -76,7 +86,7 @@ class BlockMatcher {
   // The unique keys of a partition need not hold for its table.
   std::vector<Expression> allow_rejoin(ViewMatch& match, size_t input_index) const {
     const uint32_t table_index = block_.inputs[input_index].get_table_index();
-    if (relations_[table_index].is_partition) return {};
+    if (relations_[table_index].is_partition || block_.inputs[input_index].join_index) return {};
     return match.mapping.allow_rejoin(input_index, tables_[table_index].unique_keys);
   }
 
@@ -109,7 +119,9 @@ class BlockMatcher {
     for (const size_t index : input_indexes_) {
       const BlockInput& input = block_.inputs[index];
       for (const auto& [column_id, number] : input.columns) columns.insert(column_id);
-      std::ranges::copy(input.filters, std::back_inserter(match.source_filters));
+      for (const auto& [column_id, value] : input.definitions) columns.insert(column_id);
+      if (!input.join_index)
+        std::ranges::copy(input.filters, std::back_inserter(match.source_filters));
     }
     for (const Expression& filter : block_.filters) {
       (reads_only(filter, columns) ? match.source_filters : match.filters).push_back(filter);

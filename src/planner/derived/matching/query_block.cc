@@ -1,6 +1,7 @@
 #include "planner/derived/matching/query_block.h"
 
 #include "planner/derived/matching/date_grains.h"
+#include "planner/expression_constructors.h"
 #include "planner/predicates.h"
 
 namespace mpp {
@@ -65,6 +66,25 @@ BlockInput describe_input(const PlanNode& node, std::span<const ScannedRelation>
     const auto& scan = std::get<ScanOperator>(node.children[index].operation);
     if (!is_new(scan.storage_id) || !std::ranges::all_of(scan.partition_storage_ids, is_new)) {
       return {&node};
+    }
+  }
+  return input;
+}
+
+BlockInput describe_nullable_input(const PlanNode& node,
+                                   std::span<const ScannedRelation> relations) {
+  const auto* project = std::get_if<ProjectOperator>(&node.operation);
+  if (project == nullptr) return describe_scan(node, relations);
+  BlockInput input = describe_nullable_input(node.children[0], relations);
+  const ColumnSet columns = get_available_columns(*input.node);
+  for (auto [column_id, value] : project->expressions) {
+    // Only one level is inlined, which bounds the size of the result.
+    if (reads_only(value, columns) && !is_volatile(value) &&
+        is_null_rejecting(make_not(make_is_null(value)), columns)) {
+      normalize_time_zones(value);
+      input.definitions.emplace(column_id, std::move(value));
+    } else {
+      input.columns.emplace_back(column_id, 0);
     }
   }
   return input;
@@ -135,6 +155,7 @@ class BlockBuilder {
       }
     } else if (join != nullptr && contains(std::array{kLeft, kSemi, kAnti, kMark}, join->kind)) {
       add_subtree(node.children[0]);
+      if (join->kind == kLeft) add_nullable_input(node.children[1]);
       add_row_wise_join(node, *join);
     } else {
       add_input(node);
@@ -149,6 +170,14 @@ class BlockBuilder {
         block_.not_null_columns.insert(column_id);
       }
     }
+  }
+
+  void add_nullable_input(const PlanNode& node) {
+    BlockInput input = describe_nullable_input(node, relations_);
+    if (input.relation_id == 0) return;
+    for (Expression& filter : input.filters) normalize_time_zones(filter);
+    input.join_index = block_.joins.size();
+    block_.inputs.push_back(std::move(input));
   }
 
   void add_row_wise_join(const PlanNode& node, const JoinOperator& join) {

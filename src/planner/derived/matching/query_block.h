@@ -7,7 +7,7 @@
 
 namespace mpp {
 
-// An input of a block's inner joins.
+// An input of a block's inner joins, or a table on the nullable side of one of its left joins.
 struct BlockInput {
   const PlanNode* node = nullptr;
   // 0 unless `node` reads the current rows of one table, or of its unpruned partitions.
@@ -16,6 +16,11 @@ struct BlockInput {
   std::vector<std::pair<ColumnId, ColumnNumber>> columns;
   // With `relation_id`: the filters of its scans.
   std::vector<Expression> filters;
+  // For a nullable table: the index in QueryBlock::joins.
+  std::optional<size_t> join_index;
+  // For a nullable table: the values that are computed below the join, and are NULL if the table's
+  // columns are. Each other computed value is among `columns`, with the number 0.
+  ColumnDefinitions definitions;
 
   // Precondition for both: `relation_id` is set. The index is that of the first scan.
   [[nodiscard]] uint32_t get_table_index() const;
@@ -41,9 +46,9 @@ struct RowWiseOperator {
   std::vector<Expression> expressions;
 };
 
-// Equivalent to the cross product of `inputs`, followed by `joins`, `filters`, `expansions` and the
-// aggregation. Projections are inlined, and time zones are normalized. The pointers refer to the
-// flattened tree.
+// Equivalent to the cross product of the `inputs` without a `join_index`, followed by `joins`,
+// `filters`, `expansions` and the aggregation. Projections are inlined, and time zones are
+// normalized. The pointers refer to the flattened tree.
 struct QueryBlock {
   std::vector<BlockInput> inputs;
   std::vector<RowWiseOperator> joins;

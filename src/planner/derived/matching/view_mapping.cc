@@ -26,6 +26,7 @@ ViewMapping::ViewMapping(const QueryPlan& plan, const QueryBlock& block, const V
   for (size_t index = 0; index < input_indexes.size(); ++index) {
     const BlockInput& input = block.inputs[input_indexes[index]];
     for (const auto& [column_id, number] : input.columns) pattern_columns_[column_id] = column_id;
+    definitions_.insert(input.definitions.begin(), input.definitions.end());
     for (const auto& [number, source_column] : pattern.sources[index].columns) {
       if (const std::optional<ColumnId> column_id = find_column(input, number)) {
         pattern_columns_[*column_id] = source_column;
@@ -42,6 +43,7 @@ bool ViewMapping::has_view_joins() const {
   ColumnClasses classes;
   for (const Expression& filter : block_.filters) classes.add_equality(filter);
   for (const BlockInput& input : block_.inputs) {
+    if (input.join_index) continue;
     for (const Expression& filter : input.filters) classes.add_equality(filter);
   }
   ColumnMap representatives;
@@ -65,6 +67,7 @@ std::vector<Expression> ViewMapping::list_view_joins() const {
 }
 
 Expression ViewMapping::convert_to_pattern(Expression expression) const {
+  substitute_columns(expression, definitions_);
   visit_expression(expression, [&](Expression& part) {
     if (part.kind != ExpressionKind::kColumn) return;
     const auto entry = pattern_columns_.find(part.column_id);

@@ -45,6 +45,8 @@ class ViewMapping {
   const ViewPattern& pattern_;
   // For each column of the replaced inputs: its source column, or itself if the view lacks it.
   std::map<ColumnId, ColumnId> pattern_columns_;
+  // Those of the replaced inputs.
+  ColumnDefinitions definitions_;
   ColumnSet rejoinable_columns_;
   bool reads_all_joined_columns_ = true;
 };

@@ -41,6 +41,13 @@ ViewPattern make_view_pattern(const ViewDefinition& view) {
     normalize_time_zones(expression);
   };
   std::ranges::for_each(pattern.filters, convert_expression);
+  for (size_t index = 0; index < view.sources.size(); ++index) {
+    std::optional<ViewLeftJoin>& join = pattern.sources[index].left_join;
+    join = view.sources[index].left_join;
+    if (!join) continue;
+    std::ranges::for_each(join->conditions, convert_expression);
+    convert_expression(join->is_unmatched);
+  }
   for (StoredColumn stored : view.columns) {
     if (stored.argument) convert_expression(*stored.argument);
     if (stored.filter) convert_expression(*stored.filter);

@@ -21,6 +21,7 @@ constexpr bool is_source_column(ColumnId column_id) {
 struct PatternSource {
   RelationId relation_id = 0;
   std::map<ColumnNumber, ColumnId> columns;
+  std::optional<ViewLeftJoin> left_join;
 };
 
 // A column of the storage table. A count of NaNs has neither `key` nor `aggregate`.

@@ -12,16 +12,43 @@
 namespace mpp {
 namespace {
 
+PlanNode add_row_wise_join(QueryPlan& plan, PlanNode left, RowWiseOperator operation) {
+  JoinOperator join = std::get<JoinOperator>(operation.node->operation);
+  std::vector<NamedExpression> projection;
+  if (join.in_columns) {
+    join.in_columns->first =
+        define_column(plan, std::move(operation.expressions.back()), projection);
+    operation.expressions.pop_back();
+  }
+  join.conditions = std::move(operation.expressions);
+  return make_node(std::move(join), add_projection(std::move(left), std::move(projection)),
+                   operation.node->children[1]);
+}
+
+// Of all conditions, the result has only those of the left joins.
+PlanNode join_replaced_inputs(QueryPlan& plan, const QueryBlock& block, const ViewMatch& match) {
+  PlanNode node = block.inputs[match.replaced_inputs[0]].copy_without_filters();
+  std::set<size_t> join_indexes;
+  for (const size_t index : std::span(match.replaced_inputs).subspan(1)) {
+    const BlockInput& input = block.inputs[index];
+    if (input.join_index) {
+      join_indexes.insert(*input.join_index);
+    } else {
+      node = make_node(JoinOperator{}, std::move(node), input.copy_without_filters());
+    }
+  }
+  for (const size_t index : join_indexes)
+    node = add_row_wise_join(plan, std::move(node), block.joins[index]);
+  return node;
+}
+
 // Returns the partial groups of the source rows in one partial period, with the storage columns
 // `column_indexes`. No row is subtracted from them, so their sums can include NaNs.
 SignedRows aggregate_partial_period(QueryPlan& plan, const QueryBlock& block,
                                     const ViewMatch& match, const Expression& period_filter,
                                     const std::set<size_t>& column_indexes,
                                     absl::FunctionRef<void(PlanNode&)> rewrite_aggregation) {
-  PlanNode node = block.inputs[match.replaced_inputs[0]].copy_without_filters();
-  for (const size_t index : std::span(match.replaced_inputs).subspan(1)) {
-    node = make_node(JoinOperator{}, std::move(node), block.inputs[index].copy_without_filters());
-  }
+  PlanNode node = join_replaced_inputs(plan, block, match);
   std::vector<Expression> filters = match.mapping.list_view_joins();
   std::erase_if(filters, [&](const Expression& join) {
     return contains_equivalent(match.source_filters, join);
@@ -89,19 +116,6 @@ void append_partial_periods(QueryPlan& plan, const QueryBlock& block, ViewMatch&
   }
 }
 
-PlanNode add_row_wise_join(QueryPlan& plan, PlanNode left, RowWiseOperator operation) {
-  JoinOperator join = std::get<JoinOperator>(operation.node->operation);
-  std::vector<NamedExpression> projection;
-  if (join.in_columns) {
-    join.in_columns->first =
-        define_column(plan, std::move(operation.expressions.back()), projection);
-    operation.expressions.pop_back();
-  }
-  join.conditions = std::move(operation.expressions);
-  return make_node(std::move(join), add_projection(std::move(left), std::move(projection)),
-                   operation.node->children[1]);
-}
-
 // Sets identify their keys by column, so each key gets one of its own.
 PlanNode add_expansion(QueryPlan& plan, PlanNode input, RowWiseOperator operation) {
   Operator expand = operation.node->operation;
@@ -140,7 +154,7 @@ PlanNode substitute_view(QueryPlan& plan, const AggregateOperator& original,
   for (size_t index = 0; index < block.inputs.size(); ++index) {
     const BlockInput& input = block.inputs[index];
     const bool is_rejoined = contains(match.rejoined_inputs, index);
-    if (!is_rejoined && contains(match.replaced_inputs, index)) continue;
+    if (input.join_index || (!is_rejoined && contains(match.replaced_inputs, index))) continue;
     PlanNode right = is_rejoined ? input.copy_without_filters() : *input.node;
     // The aggregation may define the old id of a key.
     if (is_rejoined) columns.merge(renumber_columns(plan, right));
