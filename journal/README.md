@@ -31,6 +31,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Scanning the changes between two snapshots](change-scans.md)
 - [Reading past states and cloning tables](read-as-of.md)
 - [Matching aggregations against views](view-matching.md)
+- [Views with mixed scales, truncated dates, subqueries and left joins](view-forms.md)
 - [The query history, and advice on views](view-advice.md)
 - [Reading an incremental view by name](named-views.md)
 - [Copies and views in the main job](derived-main-job.md)
