@@ -50,6 +50,11 @@ The load's elapsed time is that of the generators and their starts, and its colu
   segments that overlap partly are merged more often than those that overlap fully. The commit "Scan a write's source in the order of its target" has the code.
   It needs a pace that all nodes share.
 
+## At 1 TB
+
+In one run on 64 machines, the load took 272 s instead of 656 s, and half, 90% and all machines had finished after 255, 259 and 261 s.
+The `VACUUM`s took 112 s and 174 s instead of 489 s and 790 s, with the nodes 44% and 55% idle. The first is therefore not free, as it was on two nodes.
+
 ## Remaining
 
 - A copy's build, and a load whose input is not in the table's order, still need a `VACUUM`.
