@@ -159,7 +159,9 @@ def test_damaged_object_is_found_and_replaced(cluster, object_store, url, tmp_pa
     run_mppctl("verify-backup", "--from", url)
 
 
-def test_killed_commands_are_repeated(cluster, object_store, url, store_proxy, monkeypatch):
+def test_killed_commands_are_repeated(
+    cluster, object_store, url, store_proxy, monkeypatch, tmp_path
+):
     def kill_at_request(method, text, *arguments):
         has_request = threading.Event()
 
@@ -193,7 +195,13 @@ def test_killed_commands_are_repeated(cluster, object_store, url, store_proxy, m
     assert len(list_backups(url)) == 1
     assert sum(list_segments(object_store, url).values()) < sum(segments.values())
     assert not object_store.list_objects(f"{url}/uploads")
-    run_mppctl("verify-backup", "--from", url)
+    restore = ("restore", "--from", url, "--dir", tmp_path / "restored", "--port", cluster.port + 8)
+    segments = list_segments(object_store, url)
+    segment_name = max(segments, key=segments.get).rpartition("/")[2]
+    for step in ("/points/", segment_name):
+        kill_at_request("GET", step, *restore)
+    with restore_backup(url, tmp_path / "restored") as restored:
+        assert restored.execute(NOTES) == cluster.execute(NOTES)
 
 
 def test_damaged_segment_is_read_from_its_mirror(start_cluster, url):
