@@ -96,6 +96,8 @@ def test_promotion_loses_no_commit(hosts, is_informed_node_up):
     hosts.set_data_nodes(2)
     hosts.standby.kill()
     start_nodes(hosts, [hosts.standby])
+    # The coordinator shows the standby as attached even while that is starting.
+    wait_until(lambda: hosts.execute("TABLE notes", hosts.standby), ignored_errors=(psycopg.Error,))
     hosts.wait_for_attachment()
     miss_detachment(hosts, is_informed_node_up)
     assert_standby_is_not_promoted(hosts, has_config_file=False)

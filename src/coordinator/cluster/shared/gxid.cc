@@ -5,6 +5,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 
@@ -122,12 +123,14 @@ uint64_t insert_empty_wal_record() {
 Gxid assign_unique_gxid() {
   const Gxid gxid =
       call_postgres([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
-  if (!is_gxid_unique(gxid)) make_current_gxid_durable();
+  // Beside a restarted standby, this wait fails with the remedy, unlike one for a lost node.
+  if (!is_gxid_unique(gxid) || !is_standby_accepted()) make_current_gxid_durable();
   return gxid;
 }
 
 void make_assigned_gxid_unique() {
-  if (TransactionIdIsValid(GetTopTransactionIdIfAny())) assign_unique_gxid();
+  const Gxid gxid = U64FromFullTransactionId(GetTopFullTransactionIdIfAny());
+  if (gxid != kInvalidGxid && !is_gxid_unique(gxid)) make_current_gxid_durable();
 }
 
 void prepare_gxid_for_votes() {
