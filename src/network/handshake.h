@@ -15,11 +15,13 @@
 
 namespace mpp {
 
-// The node index of a CandidateClient, which may connect to any data node.
+// The node indexes of connections that displace no other: one on which a server of release 0.3
+// requests a vote, and one to a voter of the commit register.
 inline constexpr NodeIndex kCandidateIndex = kCoordinatorIndex - 1;
+inline constexpr NodeIndex kRegisterClientIndex = kCoordinatorIndex - 2;
 
 struct HandshakeOptions {
-  // Set on the side that connected, unless that is a candidate.
+  // Set on the side that connected.
   std::optional<NodeIndex> expected_peer_index;
   // Set on a data node that has a connection to a coordinator.
   std::optional<CoordinatorIdentity> connected_coordinator;

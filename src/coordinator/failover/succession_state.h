@@ -6,8 +6,7 @@
 
 namespace mpp {
 
-// Called from _PG_init on a server with a partner. From then on, the stored role decides whether
-// commits wait for the standby.
+// Called from _PG_init. From then on, only the succession worker ends the waits of commits.
 void initialize_succession_state();
 // For a server without a partner. Throws Error if its stored state has an attached standby.
 void check_no_standby_is_required();

@@ -16,14 +16,12 @@ extern "C" {
 namespace mpp {
 namespace {
 
-const char* get_file_name(StartKind kind) {
-  return kind == StartKind::kFirstWithoutEpoch ? "mpp_first_start" : "mpp_unreplicated_start";
-}
+constexpr char kFileName[] = "mpp_first_start";
 
 // A full disk must not keep the server from starting.
 void try_store_first_start(CommitProgress progress) {
   try {
-    store_start_positions(StartKind::kFirstWithoutEpoch, progress);
+    if (!read_start_positions()) write_small_file(kFileName, serialize(progress));
   } catch (const std::exception& error) {
     write_log(fmt::format("could not store the positions of this start: {}", error.what()));
   }
@@ -31,18 +29,14 @@ void try_store_first_start(CommitProgress progress) {
 
 }  // namespace
 
-void store_start_positions(StartKind kind, CommitProgress progress) {
-  if (!read_start_positions(kind)) write_small_file(get_file_name(kind), serialize(progress));
-}
-
-std::optional<CommitProgress> read_start_positions(StartKind kind) {
-  const std::optional<std::string> content = read_small_file(get_file_name(kind));
+std::optional<CommitProgress> read_start_positions() {
+  const std::optional<std::string> content = read_small_file(kFileName);
   if (!content) return std::nullopt;
   return deserialize<CommitProgress>(*content, sqlstate::kDataCorrupted);
 }
 
-void remove_start_positions(StartKind kind) {
-  if (std::filesystem::remove(get_file_name(kind))) flush_path(".");
+void remove_start_positions() {
+  if (std::filesystem::remove(kFileName)) flush_path(".");
 }
 
 void note_start_without_recovery() {
@@ -51,7 +45,7 @@ void note_start_without_recovery() {
   std::error_code ignored;
   if (std::filesystem::exists(STANDBY_SIGNAL_FILE, ignored)) {
     // The file describes the server from which the standby was copied.
-    std::filesystem::remove(get_file_name(StartKind::kFirstWithoutEpoch), ignored);
+    std::filesystem::remove(kFileName, ignored);
   } else if (is_valid && control->state == DB_SHUTDOWNED) {
     try_store_first_start({control->checkPointCopy.nextXid.value, control->checkPoint});
   }
