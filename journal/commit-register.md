@@ -55,33 +55,11 @@ A distributed hot row passes, narrowly. The heap rows show the register's cost b
 A hot row's cycle is 4.4 ms, and includes four sequential flushes: the votes, the commit record, the standby and the voters. **No faster publisher can double
 the Zipf rate. Only a lock that ends before those flushes can.**
 
-## The switch
-
-- **A standby gets no WAL before its coordinator has won.** An old disk writes records before it begins its epoch. A standby that had replayed those would seem to contain
-  a position of the previous epoch. This one rule replaces the detection of a standby that has followed an old disk.
-- **An epoch lasts as long as the shared memory**, and no longer as one dispatcher. The publisher would otherwise race with the start of the next one.
-- **A term survives a crashed process.** The postmaster's memory keeps the last record. Without a standby, a crash beside a lost node thus needs no election.
-- **A promise fences release 0.3.** A node that has promised a term refuses its votes and commit positions, so the standby need not be detached for an upgrade.
-- **Terms are at least the time in milliseconds.** A forced election may miss the voters with the highest term, and must still win later ones. No other rule uses a clock for its result.
-- **A detached standby can win.** One that was paused found the last commit in its socket buffer. That is safe, and only a test had to change.
-- An election needs the standby's replay, which waited for the snapshot of the very session that had asked for the promotion. `mppctl` now repeats its request in a new transaction.
-- Four tests whose histories the earlier rules had caught now lose a commit, as the fault model says: the cluster's only voter is rolled back, and the node that knows the commit is down,
-  or is listed only in that voter's configuration. They are expected failures.
-
-These were measured on a busy machine, with the data in memory:
-
-| | Release 0.3.1 | With the register |
-|---|---|---|
-| Flushes of the data nodes per two-row commit, 8 and 32 mirrored nodes; one run of 300 under `strace`, with the background rounds | 7.5; 20.7 | 8.6; 9.7 |
-| From `SIGKILL` of the coordinator to the standby's first commit; three runs | Not repeated | 1.45; 1.37; 1.36 s |
-| The same from `SIGSTOP` | Not repeated | 4.13; 4.07; 4.06 s |
-
 ## Ids in blocks
 
 A node stores a transaction's id with its vote, and a coordinator whose WAL lacked that id seemed to have an old disk. So the id was flushed before the votes,
 and with a standby on both servers before the first write. Recovery and promotion skip the rest of a block of ids anyway. The check now allows for that block, and only the
-first id of each is flushed. Commit positions still reveal an old disk within a block. At first, the nodes that
-flush none could then no longer object, so the background round now sends a position too.
+first id of each is flushed. Commit positions still reveal an old disk within a block.
 
 By itself, with a standby, on a machine that other work overloaded threefold: Zipf transfers rose from 340, 353 and 334 a second to 376, 407 and 404. The hot row went from
 69, 65 and 59 to 67, 73 and 69.

@@ -23,10 +23,7 @@ inline constexpr char kCoordinatorStateFileName[] = "mpp_succession";
 // successor.
 inline constexpr char kReplicaNameSuffixFileName[] = "mpp_replica_name_suffix";
 
-// A data node's part of the commit register.
-inline constexpr char kRegisterFileName[] = "mpp_register";
-
-// A data node's votes in the elections of release 0.3.
+// A data node's votes in the elections of coordinators.
 inline constexpr char kVoteFileName[] = "mpp_election_votes";
 
 // Exists on a standby once mppctl has completed its attachment, and until its promotion.

@@ -11,12 +11,12 @@
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/read_routing.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_change_log.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/start_positions.h"
 #include "coordinator/cluster/shared/write_horizons.h"
 #include "coordinator/coordinator.h"
@@ -36,7 +36,7 @@ void track_server_starts() {
 
 void initialize_cluster() {
   initialize_shared_state();
-  initialize_register_state();
+  initialize_history_check();
   initialize_control_state();
   initialize_shard_locks();
   initialize_outcome_queues();

@@ -20,8 +20,6 @@
 #include "engine/protocol.h"
 #include "storage/table/record_digest.h"
 #include "transaction/failover/coordinator_failover.h"
-#include "transaction/failover/vote_file.h"
-#include "transaction/register/register_voter.h"
 
 namespace mpp {
 namespace {
@@ -63,9 +61,8 @@ class FormatDescription {
   // Describes only the first `field_counts[name]` fields of the structs that are listed there.
   explicit FormatDescription(std::map<std::string, size_t> field_counts = {})
       : field_counts_(std::move(field_counts)) {
-    add_type<
-        std::tuple<ControlMessage, QueryPlan, Record, ClusterLayout, PartnerStatus, VoteRequest,
-                   VoteReply, DiskCheckReply, RegisterRequest, VoterReply, VoterState>>();
+    add_type<std::tuple<ControlMessage, QueryPlan, Record, ClusterLayout, PartnerStatus,
+                        VoteRequest, VoteReply, DiskCheckReply>>();
   }
 
   std::map<std::string, std::string> lines_by_name;

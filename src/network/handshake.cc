@@ -74,7 +74,7 @@ void validate_hello(const Hello& peer, const Hello& own, const HandshakeOptions&
     throw_error(kCode, "the peer needs protocol version {}, but this node has at most version {}",
                 peer.min_version, own.max_version);
   }
-  if (peer.node_index == kCandidateIndex || peer.node_index == kRegisterClientIndex) return;
+  if (peer.node_index == kCandidateIndex || own.node_index == kCandidateIndex) return;
   if (const auto& connected = options.connected_coordinator;
       connected && peer.node_index == kCoordinatorIndex &&
       peer.coordinator.epoch_id != connected->epoch_id &&
@@ -175,7 +175,8 @@ void close_socket_at_deadline(std::weak_ptr<tcp::socket> reference, asio::steady
 
 asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOptions& options,
                                                HandshakeOptions handshake_options) {
-  const bool is_client = handshake_options.expected_peer_index.has_value();
+  const bool is_client =
+      handshake_options.expected_peer_index || options.node_index == kCandidateIndex;
   const Hello own = make_hello(socket, options, handshake_options);
   const std::string own_bytes = serialize(own);
   std::string peer_bytes(own_bytes.size(), '\0');

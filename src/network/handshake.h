@@ -15,13 +15,11 @@
 
 namespace mpp {
 
-// The node indexes of connections that displace no other: one on which a server of release 0.3
-// requests a vote, and one to a voter of the commit register.
+// The node index of a CandidateClient, which may connect to any data node.
 inline constexpr NodeIndex kCandidateIndex = kCoordinatorIndex - 1;
-inline constexpr NodeIndex kRegisterClientIndex = kCoordinatorIndex - 2;
 
 struct HandshakeOptions {
-  // Set on the side that connected.
+  // Set on the side that connected, unless that is a candidate.
   std::optional<NodeIndex> expected_peer_index;
   // Set on a data node that has a connection to a coordinator.
   std::optional<CoordinatorIdentity> connected_coordinator;

@@ -53,7 +53,7 @@ struct MeshCallbacks {
   // Optional. An attempt to connect to the node failed; it is repeated. The SQLSTATE is
   // kConnectionFailure unless the configuration of the two nodes does not match.
   std::function<void(NodeIndex, const ErrorInfo&)> on_connect_failure;
-  // Data nodes only. Returns the reply to a vote request of release 0.3, or throws. Requests are
+  // Data nodes only. Returns the reply to the request of a CandidateClient, or throws. Requests are
   // rare, so it may wait for the disk.
   std::function<std::string(std::string_view request)> answer_candidate;
 };

@@ -17,6 +17,7 @@
 #include <random>
 #include <thread>
 
+#include "network/candidate_client.h"
 #include "network/connection.h"
 #include "network/send_delay.h"
 #include "network/tcp_mesh.h"
@@ -190,6 +191,16 @@ class MeshTest : public testing::TestWithParam<bool> {
   std::list<tcp::acceptor> reservations_;
   std::vector<Endpoint> endpoints_;
 };
+
+TEST_P(MeshTest, AnswersACandidateWithoutDisplacingTheCoordinator) {
+  TestNode node(make_options(0));
+  const TestNode coordinator(make_options(kCoordinatorIndex));
+  node.wait_for(&TestNode::connections);
+  CandidateClient client(make_options(kCoordinatorIndex), "vote");
+  while (!client.get_replies()[0]) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  EXPECT_THAT(client.get_replies(), testing::ElementsAre("re: vote", std::nullopt));
+  EXPECT_THAT(node.wait_for(&TestNode::disconnections, 0), testing::IsEmpty());
+}
 
 TEST_P(MeshTest, OnlyAHigherTimelineDisplacesACoordinator) {
   TestNode node(make_options(0));

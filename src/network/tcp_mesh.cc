@@ -305,8 +305,6 @@ asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> sock
   }
   if (handshake.peer_index == kCandidateIndex) {
     co_await serve_candidate(std::move(*socket), std::move(handshake));
-  } else if (handshake.peer_index == kRegisterClientIndex) {
-    accept_register_client_(std::move(*socket), std::move(handshake));
   } else {
     install_connection(std::move(*socket), std::move(handshake));
   }

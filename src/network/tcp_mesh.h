@@ -53,10 +53,6 @@ class TcpMesh : public Mesh {
   // Pings these data nodes, and closes the connection to each that stays silent. For the network
   // thread.
   void verify_connections(const std::vector<NodeIndex>& node_indexes);
-  // Call it before start(), on a data node. `accept` gets the connections to its voter.
-  void set_register_acceptor(std::function<void(asio::ip::tcp::socket, HandshakeResult)> accept) {
-    accept_register_client_ = std::move(accept);
-  }
   asio::io_context& get_io_context() { return io_context_; }
 
  private:
@@ -110,7 +106,6 @@ class TcpMesh : public Mesh {
 
   const MeshOptions options_;
   const MeshCallbacks callbacks_;
-  std::function<void(Socket, HandshakeResult)> accept_register_client_;
   asio::io_context io_context_{1};
   asio::ip::tcp::acceptor acceptor_{io_context_};
   // All possible data nodes by index, then the coordinator.

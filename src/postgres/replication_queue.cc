@@ -40,17 +40,10 @@ void raise_confirmed_positions(uint64_t write_position, uint64_t flush_position,
   LWLockRelease(SyncRepLock);
 }
 
-uint64_t find_last_waiting_position(uint64_t limit) {
-  XLogRecPtr position = InvalidXLogRecPtr;
-  LWLockAcquire(SyncRepLock, LW_SHARED);
-  for (dlist_head& queue : WalSndCtl->SyncRepQueue) {
-    for (dlist_node* node = queue.head.next; node != &queue.head; node = node->next) {
-      const XLogRecPtr awaited_position = get_waiter(node)->waitLSN;
-      if (awaited_position <= limit) position = Max(position, awaited_position);
-    }
-  }
+void reset_confirmed_positions() {
+  LWLockAcquire(SyncRepLock, LW_EXCLUSIVE);
+  for (XLogRecPtr& position : WalSndCtl->lsn) position = InvalidXLogRecPtr;
   LWLockRelease(SyncRepLock);
-  return position;
 }
 
 // The queue is ordered by position.

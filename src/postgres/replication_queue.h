@@ -4,8 +4,8 @@
 
 namespace mpp {
 
-// Adds this process to PostgreSQL's queue for synchronous replication, without waiting. Once
-// `position` is confirmed, the entry is removed and the process's latch is set.
+// Adds this process to PostgreSQL's queue for synchronous replication, without waiting. Once a
+// standby has flushed `position`, its WAL sender removes the entry and sets the process's latch.
 // Precondition: the caller holds SyncRepLock exclusively, and is not in the queue.
 void join_flush_queue(uint64_t position);
 
@@ -13,7 +13,7 @@ void join_flush_queue(uint64_t position);
 // wakes the processes that wait for them.
 void raise_confirmed_positions(uint64_t write_position, uint64_t flush_position,
                                uint64_t replay_position);
-// Returns the highest position up to `limit` for which a process waits, or 0.
-uint64_t find_last_waiting_position(uint64_t limit);
+// Makes no position count as confirmed.
+void reset_confirmed_positions();
 
 }  // namespace mpp

@@ -42,6 +42,7 @@ int max_cluster_version;
 int peer_timeout_ms;
 bool enable_join_cache = true;
 int row_group_filter_scans;
+bool enable_witnesses;
 bool is_loopback_encrypted;
 int memory_limit_kb;
 int resident_memory_target_kb;
@@ -123,6 +124,13 @@ void define_cluster_settings() {
                  "Highest cluster version that this server offers; for tests only.",
                  &max_cluster_version, kSupportedVersions.max, kSupportedVersions.min,
                  GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE);
+  // On 64 nodes, witnesses reduce a two-row commit from 42 to 12.5 flushes. They are off because a
+  // rollback of the coordinator's disk and of theirs then loses acknowledged commits undetected.
+  // Enable them if no two servers' disks are rolled back together. See journal/witnesses.md.
+  DefineCustomBoolVariable(
+      "mpp.enable_witnesses",
+      "Lets four of five witnesses store a commit's position instead of half of the data nodes.",
+      nullptr, &enable_witnesses, false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomBoolVariable("mpp.encrypt_loopback", "Uses TLS also between nodes on one machine.",
                            "Connections between machines always use TLS.", &is_loopback_encrypted,
                            false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
@@ -259,6 +267,8 @@ std::chrono::milliseconds get_scrub_pause() { return std::chrono::milliseconds(s
 size_t get_executor_thread_count() { return executor_thread_count; }
 
 uint32_t get_segment_file_min_rows() { return segment_file_min_rows; }
+
+bool are_witnesses_enabled() { return enable_witnesses; }
 
 bool is_join_cache_enabled() { return enable_join_cache; }
 

@@ -44,6 +44,8 @@ size_t get_resident_memory_target_bytes();
 size_t get_executor_thread_count();
 // mpp.segment_file_min_rows: see EngineOptions.
 uint32_t get_segment_file_min_rows();
+// mpp.enable_witnesses. A disk check needs the stored witnesses whatever this returns.
+bool are_witnesses_enabled();
 // mpp.enable_join_cache: see QueryManagerOptions.
 bool is_join_cache_enabled();
 // mpp.row_group_filter_scans: see QueryManagerOptions.

@@ -25,7 +25,7 @@ def test_commit_needs_half_of_the_data_nodes(start_cluster):
     connection = cluster.connect(replication="database")
     assert execute(connection, "INSERT INTO notes VALUES (1)") is None
     cluster.data_nodes[0].kill()
-    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.voters WHERE NOT is_active"))
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state <> 'up'"))
     assert execute(connection, "INSERT INTO notes VALUES (2)") == "08006"
     assert cluster.execute("TABLE notes") == [(1,)]
 

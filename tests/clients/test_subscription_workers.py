@@ -79,21 +79,17 @@ def test_restarted_worker_confirms_no_commit_that_the_nodes_lack(start_cluster):
     publisher.execute("CREATE TABLE events (id int)")
     cluster.execute("CREATE TABLE events (id int)")
     create_subscription(cluster, "copy_data = false")
-    cluster.coordinator.arm_fault("commit_before_decision", "pause")
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
     publisher.execute("INSERT INTO events VALUES (1)")
-    cluster.coordinator.wait_for_fault("commit_before_decision")
-    with cluster.data_nodes[0].pause():
-        cluster.coordinator.disarm_fault("commit_before_decision")
-        waiters = """SELECT 1 FROM pg_stat_subscription JOIN pg_stat_activity USING (pid)
-            WHERE wait_event = 'SyncRep'"""
-        wait_until(lambda: cluster.execute(waiters))
-        cluster.data_nodes[0].kill()
+    cluster.coordinator.wait_for_fault("commit_after_decision")
+    cluster.data_nodes[0].kill()
     wait_until(lambda: cluster.fetch_value("SELECT state FROM mpp.nodes") == "down")
     position = cluster.fetch_value("SELECT remote_lsn FROM pg_replication_origin_status")
     cluster.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_subscription")
+    cluster.coordinator.disarm_fault("commit_after_decision")
     confirmation = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{position}'"
-    with pytest.raises(psycopg.OperationalError, match="a commit needs half of the voters"):
-        cluster.execute("CREATE SCHEMA later")
+    refusal = "ERROR:  a commit needs half of the data nodes"
+    wait_until(lambda: refusal in cluster.coordinator.read_log() or cluster.execute(confirmation))
     assert not cluster.execute(confirmation)
     cluster.start()
     wait_until(lambda: cluster.execute(confirmation))

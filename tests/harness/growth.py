@@ -33,9 +33,13 @@ def add_nodes(hosts: Hosts, node_count: int) -> None:
 
 
 def kill_drained_node(hosts: Hosts, node: Node) -> None:
-    """Returns when the node is no voter, and the standby has replayed its drain."""
-    wait_until(lambda: (node.name,) not in hosts.execute("SELECT node FROM mpp.voters"))
+    """Returns when the coordinator and its standby have recorded that the node is down."""
     node.kill()
+    query = f"SELECT 1 FROM mpp.nodes WHERE name = '{node.name}' AND state = 'down'"
+    wait_until(lambda: hosts.execute(query))
+    # The record needs a later answer of the standby, which each query of a table awaits.
+    hosts.execute("SELECT FROM pg_database")
+    hosts.execute("SELECT mpp.refresh_shard_views()")
     hosts.wait_for_replay()
 
 

@@ -59,9 +59,9 @@ def wait_for_balance(cluster: SqlTarget, coordinator: Node | None = None) -> Non
     )
 
 
-def wait_for_voters(cluster: SqlTarget, nodes: list[Node]) -> None:
+def wait_for_witnesses(cluster: SqlTarget, nodes: list[Node]) -> None:
     expected_rows = [(node.name, True) for node in nodes]
-    wait_until(lambda: cluster.execute("TABLE mpp.voters") == expected_rows)
+    wait_until(lambda: cluster.execute("TABLE mpp.witnesses") == expected_rows)
 
 
 def get_file_size(path: Path) -> int:

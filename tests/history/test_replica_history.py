@@ -9,7 +9,7 @@ import shutil
 import time
 
 from harness.cluster import run_mppctl
-from harness.shards import wait_for_balance, wait_for_voters
+from harness.shards import wait_for_balance, wait_for_witnesses
 from history.runs import check_recording, record_in_background
 
 DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
@@ -73,16 +73,16 @@ def test_random_failovers_violate_no_guarantee(start_cluster):
     assert "removing the replica" in cluster.coordinator.read_log()
 
 
-def test_lost_voters_violate_no_guarantee(start_cluster):
-    cluster = start_cluster(9, SETTINGS, has_mirrors=True)
-    voters = cluster.data_nodes[:5]
+def test_lost_witnesses_violate_no_guarantee(start_cluster):
+    cluster = start_cluster(9, SETTINGS | {"mpp.enable_witnesses": "on"}, has_mirrors=True)
+    witnesses = cluster.data_nodes[:5]
     generator = random.Random(SEED)
     with record_in_background(cluster, DURATION / 2, SEED) as path:
         deadline = time.monotonic() + DURATION / 2 - 2
         while time.monotonic() < deadline:
-            wait_for_voters(cluster, voters)
+            wait_for_witnesses(cluster, witnesses)
             time.sleep(0.5)
-            for node in generator.sample(voters, generator.randint(2, 4)):
+            for node in generator.sample(witnesses, generator.randint(2, 4)):
                 node.kill()
             time.sleep(generator.uniform(0, 1))
             if generator.random() < 0.5:

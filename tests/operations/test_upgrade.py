@@ -473,7 +473,7 @@ def test_replaced_machine_is_upgraded_from_its_mirror(tmp_path):
         hosts.bin_directory = BIN_DIRECTORY
         nodes = (hosts.coordinator, hosts.standby, other)
         runs = [run_in_background(hosts.run, "start", node) for node in nodes]
-        wait_until(lambda: lost.name in hosts.coordinator.read_log())
+        wait_until(lambda: hosts.execute("TABLE mpp.balance"), ignored_errors=(psycopg.Error,))
         hosts.run("start", lost)
         assert [run.exception() for run in runs] == [None] * 3
         assert hosts.fetch_balance() == 0

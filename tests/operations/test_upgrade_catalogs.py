@@ -157,9 +157,8 @@ def test_release_0_3_0_is_upgraded_one_server_at_a_time(tmp_path, is_coordinator
         hosts.start()
         hosts.wait_for_attachment()
         store_wrong_maximum(hosts)
-        pair = [hosts.standby, hosts.coordinator]
-        nodes = [*hosts.data_nodes, *(pair if is_coordinator_last else reversed(pair))]
-        for index, node in enumerate(nodes):
+        nodes = [*hosts.data_nodes, hosts.standby, hosts.coordinator]
+        for index, node in enumerate(nodes if is_coordinator_last else reversed(nodes)):
             assert hosts.execute("SELECT mpp.get_cluster_version()") == [(6,)]
             hosts.bin_directory = previous_directory
             hosts.run("stop", node, "--node", node.name)
@@ -169,7 +168,7 @@ def test_release_0_3_0_is_upgraded_one_server_at_a_time(tmp_path, is_coordinator
             hosts.execute(f"INSERT INTO shipments VALUES ({-index}, 1)")
             hosts.execute("REINDEX INDEX by_carrier")
             assert hosts.execute("SELECT count(*) FROM shipments") == [(20001 + index,)]
-            if not is_coordinator_last and node in pair:
+            if not is_coordinator_last:
                 assert hosts.execute(MAXIMUM_QUERIES[1]) == [("2025-05-05",)]
         wait_until(lambda: hosts.execute("SELECT mpp.get_cluster_version()") == [(8,)])
         wait_until(lambda: hosts.execute(STATE_QUERY) == [("valid",)])

@@ -63,7 +63,7 @@ def test_update_waits_for_a_standby_that_starts_late(hosts):
     # The command's own first statement has failed by the time that two of these have.
     for _ in range(2):
         session = wait_until(hosts.connect, ignored_errors=(psycopg.OperationalError,))
-        with session, pytest.raises(psycopg.OperationalError, match="not confirm"):
+        with session, pytest.raises(psycopg.OperationalError, match="did not confirm"):
             session.execute("SELECT 1 FROM pg_database")
     for node in (hosts.standby, *hosts.data_nodes):
         hosts.run("start", node)

@@ -362,8 +362,7 @@ def test_promoted_standby_knows_the_shard_map(cluster):
     wait_for_removal(cluster, first)
     cluster.execute(DEPOSIT)
     cluster.coordinator.kill()
-    # One of two voters elects no server.
-    run_mppctl("promote", "--dir", cluster.directory, "--force")
+    run_mppctl("promote", "--dir", cluster.directory)
     assert cluster.fetch_value(BALANCE, standby) == 1
     assert not list_shards(cluster, first, standby)
     cluster.start(first)

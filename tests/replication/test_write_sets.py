@@ -7,7 +7,6 @@ import psycopg
 import pytest
 
 from harness.accounts import run_in_background
-from harness.cluster import run_mppctl
 from harness.relay import relay_first_node
 from harness.shards import list_segment_files, wait_for_balance, wait_for_removal
 from harness.waiting import wait_until
@@ -93,8 +92,6 @@ def test_commit_fails_if_its_leader_is_replaced_after_voting(start_cluster):
         if node is not leader:
             wait_for_balance(cluster)
             node.kill()
-            # Without that, the last node would be a minority of the voters.
-            run_mppctl("start", "--dir", cluster.directory, "--node=coordinator", "--force")
             wait_for_removal(cluster, node)
     assert cluster.execute("TABLE counter") == [(10,)]
 

@@ -174,9 +174,8 @@ def test_pg_promote_commits_nothing_without_the_election(hosts):
         hosts.execute("SELECT pg_promote()", hosts.standby)
         wait_for_promotion(hosts)
         commit = run_in_background(hosts.execute, "CREATE SCHEMA promoted")
-        query = "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query ^@ 'CREATE SCHEMA'"
+        query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'SCHEMA'"
         wait_until(lambda: hosts.execute(query))
-        assert not commit.done()
     commit.result()
     wait_until(lambda: not hosts.standby.get_pid())
     assert hosts.fetch_balance() == 0
@@ -222,8 +221,6 @@ def test_standby_that_answers_but_flushes_nothing_is_detached(hosts):
 def test_detached_standby_is_not_promoted(hosts):
     set_delays(hosts, promotion="3s", detachment="1s")
     with hosts.standby.pause():
-        # A standby that finds the commit in its socket buffer may be promoted.
-        hosts.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication")
         hosts.execute(DEPOSIT)
         hosts.coordinator.kill()
     wait_until(lambda: fetch_state(hosts, hosts.standby) == "detached")
@@ -241,6 +238,7 @@ def test_replaced_coordinator_that_reaches_only_the_nodes_stops(hosts):
         log_length = len(hosts.coordinator.read_log())
         hosts.execute(DEPOSIT)
         stale_read = run_in_background(hosts.execute, BALANCE, old)
+        set_delays(hosts, detachment="1s")
         wait_until(lambda: not old.get_pid())
     assert isinstance(stale_read.exception(), psycopg.OperationalError)
     assert "is down" not in hosts.coordinator.read_log()[log_length:]

@@ -53,10 +53,10 @@ def test_no_result_without_a_confirmation(hosts):
             connection.add_notice_handler(notices.append)
             connection.execute(statement)
 
-    with hosts.standby.pause(), hosts.data_nodes[0].pause(), hosts.data_nodes[1].pause():
+    with hosts.standby.pause():
         runs = {text: run_in_background(run_statement, text) for text in REVEALING_STATEMENTS}
         for statement, run in runs.items():
-            assert isinstance(run.exception(), psycopg.OperationalError), statement
+            assert UNCONFIRMED in str(run.exception()), statement
         assert hosts.execute("SELECT count(*) > 0 FROM mpp.nodes, pg_stat_activity") == [(True,)]
     assert not notices
     assert hosts.fetch_balance() == 0
@@ -121,16 +121,21 @@ def test_commits_survive_the_repair_of_a_two_site_partition(hosts, is_standby_re
                 wait_until(lambda: not hosts.execute(termination))
             for node in new_side:
                 new_pauses.enter_context(node.pause())
+            with pytest.raises(psycopg.OperationalError):
+                hosts.execute(BALANCE)
             for node in [old, *old_side]:
                 old_pauses.enter_context(node.pause())
         if is_standby_restarted:
             hosts.run("start", hosts.standby)
-        # One of two voters elects no server.
-        refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
-        assert "did not get enough votes" in refusal.stderr
-        hosts.promote("--force")
+            # One of two data nodes cannot confirm the disk of a restarted standby.
+            refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
+            assert "did not get enough votes" in refusal.stderr
+            hosts.promote("--force")
+        else:
+            hosts.promote()
         wait_until(lambda: hosts.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
-    wait_until(lambda: not old.get_pid())
+    with pytest.raises(psycopg.OperationalError):
+        hosts.execute(BALANCE, old)
     for run in [
         run_in_background(hosts.run, "start", node, "--timeout=30") for node in hosts.data_nodes
     ]:

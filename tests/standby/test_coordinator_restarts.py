@@ -30,17 +30,28 @@ def test_start_skips_a_coordinator_that_turns_out_to_be_replaced(tmp_path):
         hosts.promote()
         # The command then cannot learn of the promotion before it starts the server.
         with hosts.coordinator.pause():
-            start = hosts.run("start", replaced)
-        assert "was replaced by its promoted standby" in start.stderr
+            start = run_in_background(hosts.run, "start", replaced)
+            query = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'mppctl'"
+            wait_until(lambda: hosts.execute(query, replaced), ignored_errors=(psycopg.Error,))
+        assert "was replaced by its promoted standby" in start.result().stderr
         assert not replaced.get_pid()
 
 
-def test_standby_is_not_elected_after_its_restarted_coordinator_has_detached_it(tmp_path):
+def test_standby_is_not_elected_after_an_earlier_record_has_detached_it(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=1) as hosts:
         hosts.start()
         coordinator, standby = hosts.coordinator, hosts.standby
+        # The data node then learns of nothing that the copy lacks.
+        coordinator.arm_fault("resolver_before_round", "pause")
+        coordinator.wait_for_fault("resolver_before_round")
+        old_disk = coordinator.copy_disk()
+        path = standby.data_directory / "mpp_succession"
+        old_state = path.read_bytes()
+        link = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walsender'"
+        hosts.execute(f"SELECT pg_terminate_backend(pid) FROM ({link})", standby)
+        wait_until(lambda: path.read_bytes() != old_state)
         with standby.pause():
-            coordinator.kill()
+            coordinator.restore_disk(old_disk)
             hosts.run("detach-standby", coordinator)
             wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'up'"))
             coordinator.kill()

@@ -112,11 +112,6 @@ def test_formerly_drained_node_objects_without_a_file(hosts):
     assert_standby_is_not_promoted(hosts, has_config_file=False)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the only voter is rolled back, and no informed node answers",
-)
 def test_promotion_awaits_a_drained_node_that_was_running(hosts):
     start_with_one_voter(hosts, "running")
     miss_detachment(hosts, is_informed_node_up=False)
@@ -130,11 +125,6 @@ def test_promotion_asks_the_added_node_of_its_file(hosts, is_informed_node_up):
     assert_standby_is_not_promoted(hosts, has_config_file=True)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the only voter is rolled back, and no informed node answers",
-)
 @pytest.mark.parametrize("is_informed_node_up", [False, True])
 def test_promotion_asks_the_added_node_of_its_voter(hosts, is_informed_node_up):
     start_with_one_voter(hosts, "unlisted")

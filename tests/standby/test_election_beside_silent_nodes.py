@@ -76,7 +76,7 @@ def test_detachment_names_the_node_that_objects(hosts):
     hosts.data_nodes[2].kill()
     error = hosts.run("detach-standby", hosts.coordinator, check=False).stderr
     assert "lacks commits" in error
-    assert "data1" in error or "data2" in error
+    assert "data1" in error
     assert "data0" not in error
 
 

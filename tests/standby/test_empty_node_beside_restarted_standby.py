@@ -9,7 +9,7 @@ from harness.growth import start_nodes
 from harness.manual_hosts import ManualHosts
 
 
-def test_writes_continue(tmp_path):
+def test_error_of_a_write_names_the_remedy(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=2, has_mirrors=True) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes AS SELECT 0 AS value")
@@ -19,6 +19,10 @@ def test_writes_continue(tmp_path):
         shutil.rmtree(node.data_directory)
         start_nodes(hosts, [hosts.standby, node])
 
-        wait_until(
-            lambda: hosts.execute("DELETE FROM notes") == [], ignored_errors=(psycopg.Error,)
-        )
+        def has_result_or_remedy():
+            try:
+                return hosts.execute("SET statement_timeout = '6s'; DELETE FROM notes") == []
+            except psycopg.OperationalError as error:
+                return "mppctl start --force" in str(error)
+
+        wait_until(has_result_or_remedy)

@@ -197,7 +197,7 @@ def test_old_disk_wins_no_detachment(hosts, history):
     hosts.standby.kill()
     start_with_disk(hosts, old, old_disk)
     wait_until(
-        lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE last_error ~ 'old copy'"),
+        lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE last_error ~ 'standby'"),
         ignored_errors=(psycopg.Error,),
     )
     hosts.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 2000000), true)")
@@ -226,9 +226,7 @@ def test_half_of_the_nodes_and_an_old_standby_do_not_confirm_an_old_disk(tmp_pat
         start_with_disk(hosts, hosts.standby, old_standby_disk)
         start_with_disk(hosts, stale_node)
         start_with_disk(hosts, hosts.coordinator)
-        answered = (
-            "SELECT 1 FROM mpp.nodes WHERE state = 'up' OR last_error ~ 'waits for data nodes'"
-        )
+        answered = "SELECT 1 FROM mpp.nodes WHERE state = 'up' OR last_error ~ 'waits for most'"
         wait_until(lambda: hosts.execute(answered), ignored_errors=(psycopg.Error,))
         with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
             hosts.execute(NOTES)
@@ -272,15 +270,15 @@ def test_removed_node_confirms_no_read_of_the_standby(tmp_path):
         create_accounts(hosts)
         removed_node, stale_node, current_node = hosts.data_nodes
         remove_node(hosts, removed_node)
+        stale_node.kill()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
         hosts.wait_for_attachment()
-        with hosts.coordinator.pause():
-            old_disk, old_node_disk = hosts.standby.copy_disk(), stale_node.copy_disk()
+        old_disk = hosts.standby.copy_disk()
         hosts.execute("INSERT INTO notes VALUES (1)")
         hosts.coordinator.kill()
         current_node.kill()
         start_with_disk(hosts, removed_node)
-        start_with_disk(hosts, stale_node, old_node_disk)
+        start_with_disk(hosts, stale_node)
         start_with_disk(hosts, hosts.standby, old_disk)
         wait_until(
             lambda: hosts.execute("SELECT 1", hosts.standby), ignored_errors=(psycopg.Error,)
@@ -311,19 +309,21 @@ def test_node_that_has_lost_a_commit_confirms_no_read_of_the_standby(hosts, is_d
         hosts.execute(NOTES, hosts.standby)
 
 
-def test_removed_node_and_a_rolled_back_one_elect_no_old_disk(tmp_path):
+def test_nodes_that_store_no_commits_elect_no_old_disk(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
         hosts.start()
         removed_node, stale_node, current_node = hosts.data_nodes
         with removed_node.pause():
             wait_for_removal(hosts, removed_node)
-            hosts.execute("CREATE TABLE notes (id int) USING heap")
-            with hosts.coordinator.pause():
-                old_disk, old_node_disk = hosts.standby.copy_disk(), stale_node.copy_disk()
-            hosts.execute("INSERT INTO notes VALUES (1)")
-            for node in (hosts.coordinator, hosts.standby, current_node):
-                node.kill()
-        start_with_disk(hosts, stale_node, old_node_disk)
+            with stale_node.pause():
+                wait_until(
+                    lambda: len(hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'")) == 2
+                )
+                hosts.execute("CREATE TABLE notes (id int) USING heap")
+                old_disk = hosts.standby.copy_disk()
+                hosts.execute("INSERT INTO notes VALUES (1)")
+                for node in (hosts.coordinator, hosts.standby, current_node):
+                    node.kill()
         start_with_disk(hosts, hosts.standby, old_disk)
         wait_until(
             lambda: hosts.execute("SELECT 1", hosts.standby), ignored_errors=(psycopg.Error,)
@@ -419,7 +419,7 @@ def test_restored_nodes_do_not_confirm_the_original_standby(tmp_path, is_restart
         assert "is being promoted" not in standby.read_log()
 
 
-def test_coordinator_that_restarts_without_half_of_the_voters_waits_for_them(tmp_path):
+def test_coordinator_that_restarts_without_half_of_the_nodes_is_replaced(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=4) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
@@ -428,16 +428,15 @@ def test_coordinator_that_restarts_without_half_of_the_voters_waits_for_them(tmp
         for node in (hosts.coordinator, *hosts.data_nodes[2:]):
             node.kill()
         start_with_disk(hosts, hosts.coordinator)
-        waiting_nodes = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'waits for data nodes'"
+        waiting_nodes = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'waits for most'"
         wait_until(lambda: len(hosts.execute(waiting_nodes)) == 2, ignored_errors=(psycopg.Error,))
-        refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
-        assert "did not get enough votes" in refusal.stderr
-        for node in hosts.data_nodes[2:]:
-            start_with_disk(hosts, node)
+        hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '3s'", hosts.standby)
+        hosts.execute("SELECT pg_reload_conf()", hosts.standby)
         wait_until(
-            lambda: hosts.execute("INSERT INTO notes VALUES (1)") == [],
+            lambda: hosts.execute("INSERT INTO notes VALUES (1)", hosts.standby) == [],
             ignored_errors=(psycopg.Error,),
         )
+        wait_until(lambda: not hosts.coordinator.get_pid())
 
 
 def test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys(hosts):
@@ -468,7 +467,8 @@ def test_lost_standby_does_not_confirm_an_old_disk(hosts):
         node.kill()
     start_with_disk(hosts, hosts.coordinator, old_disk)
     start_with_disk(hosts, hosts.standby)
-    wait_until(lambda: "sends its standby no WAL" in hosts.standby.read_log())
+    streams = "SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'"
+    wait_until(lambda: hosts.execute(streams), ignored_errors=(psycopg.Error,))
     for statement in (NOTES, "INSERT INTO notes VALUES (2)"):
         with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
             hosts.execute(statement)
@@ -482,7 +482,7 @@ def test_old_standby_is_not_elected_with_the_wal_of_an_old_coordinator(hosts):
     current_disk = coordinator.copy_disk("current_disk")
     start_with_disk(hosts, standby, old_standby_disk)
     start_with_disk(hosts, coordinator, old_disk)
-    wait_until(lambda: "sends its standby no WAL" in standby.read_log())
+    hosts.wait_for_state("detached", standby)
     assert hosts.run("promote", standby, "--timeout=3", check=False).returncode != 0
     start_with_disk(hosts, coordinator, current_disk)
     wait_for_sessions(hosts)
@@ -490,7 +490,7 @@ def test_old_standby_is_not_elected_with_the_wal_of_an_old_coordinator(hosts):
     assert hosts.execute(NOTES) == [(1,)]
 
 
-def test_old_standby_follows_no_old_disk_and_catches_up_with_the_current_one(hosts):
+def test_standby_that_has_followed_an_old_disk_does_not_stop_the_current_one(hosts):
     coordinator, standby = hosts.coordinator, hosts.standby
     old_standby_disk, old_disk = standby.copy_disk(), coordinator.copy_disk()
     hosts.execute(DEPOSIT)
@@ -500,8 +500,8 @@ def test_old_standby_follows_no_old_disk_and_catches_up_with_the_current_one(hos
     start_with_disk(hosts, coordinator, old_disk)
     wait_until(lambda: "old copy" in coordinator.read_log())
     start_with_disk(hosts, coordinator, current_disk)
-    hosts.wait_for_attachment()
-    assert "lacks the standby's WAL record" not in coordinator.read_log()
+    wait_until(lambda: "lacks the standby's WAL record" in coordinator.read_log())
+    hosts.run("attach-standby", standby)
     assert hosts.fetch_balance() == 1
 
 
@@ -631,17 +631,20 @@ def test_removed_node_elects_no_old_standby_without_sessions(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int) USING heap")
-        removed_node, _, current_node = hosts.data_nodes
+        removed_node, stale_node, current_node = hosts.data_nodes
         with closing(hosts.connect()) as loader, removed_node.pause():
             wait_for_removal(hosts, removed_node)
-            loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
-            hosts.execute("CHECKPOINT")
-            hosts.wait_for_replay()
-            hosts.execute("CHECKPOINT", hosts.standby)
-            old_disk = hosts.standby.copy_disk()
-            hosts.execute("INSERT INTO notes VALUES (2)")
-            for node in (hosts.coordinator, hosts.standby, current_node):
-                node.kill()
+            with stale_node.pause():
+                query = "SELECT 1 FROM mpp.nodes WHERE state = 'down'"
+                wait_until(lambda: len(hosts.execute(query)) == 2)
+                loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
+                hosts.execute("CHECKPOINT")
+                hosts.wait_for_replay()
+                hosts.execute("CHECKPOINT", hosts.standby)
+                old_disk = hosts.standby.copy_disk()
+                hosts.execute("INSERT INTO notes VALUES (2)")
+                for node in (hosts.coordinator, hosts.standby, current_node):
+                    node.kill()
         hosts.standby.restore_disk(old_disk)
         with (hosts.standby.data_directory / "postgresql.auto.conf").open("a") as file:
             file.write("mpp.promotion_delay = '300ms'\nwal_retrieve_retry_interval = '500ms'\n")

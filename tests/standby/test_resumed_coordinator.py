@@ -31,11 +31,15 @@ def wait_for_voters(hosts, voter_count):
     wait_until(lambda: hosts.execute("TABLE mpp.standby") == [("attached", voter_count)])
 
 
-def wait_for_reconnection(server, nodes, log_offset):
-    """Waits until the resumed `server` has activated `nodes`."""
-    wait_until(
-        lambda: all(f'"{node.name}" is up' in server.read_log()[log_offset:] for node in nodes)
-    )
+def wait_for_reconnection(hosts, server, nodes, log_offset):
+    """Waits until the resumed `server` has activated `nodes`, or has deferred that."""
+    query = "SELECT name FROM mpp.nodes WHERE last_error LIKE 'it has restarted%'"
+
+    def has_reconnected(node):
+        is_up = f'"{node.name}" is up' in server.read_log()[log_offset:]
+        return is_up or (node.name,) in hosts.execute(query, server)
+
+    wait_until(lambda: all(map(has_reconnected, nodes)), ignored_errors=(psycopg.Error,))
 
 
 def fetch_error(hosts, server):
@@ -66,43 +70,40 @@ def test_rolled_back_standby_confirms_no_replaced_coordinator(tmp_path):
                 node.kill()
             restore_disks(hosts, rolled_back_nodes, disks)
             log_offset = len(replaced.read_log())
-        wait_for_reconnection(replaced, hosts.data_nodes[:2], log_offset)
+        wait_for_reconnection(hosts, replaced, hosts.data_nodes[:2], log_offset)
         assert_queries_fail(hosts, replaced)
         with pytest.raises(psycopg.OperationalError):
             hosts.execute("SELECT FROM pg_database", hosts.coordinator)
 
 
-def test_uninformed_voter_confirms_no_rolled_back_standby(tmp_path):
-    with ManualHosts(tmp_path / "hosts", node_count=3, has_mirrors=True) as hosts:
+def test_half_of_the_nodes_confirm_no_rolled_back_standby(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=2, has_mirrors=True) as hosts:
         hosts.start()
         create_accounts(hosts)
         hosts.wait_for_replay()
         replaced, successor = hosts.coordinator, hosts.standby
-        with replaced.pause(), hosts.data_nodes[2].pause():
+        with replaced.pause(), hosts.data_nodes[1].pause():
             disks = copy_disks([successor])
+            # The first data node breaks the tie, and half of the nodes suffice for a commit.
             hosts.promote("--timeout=60")
             update = "UPDATE accounts SET balance = 7 RETURNING 1"
             wait_until(lambda: hosts.execute(update), ignored_errors=(psycopg.Error,))
-            for node in (successor, *hosts.data_nodes[:2]):
+            for node in (successor, hosts.data_nodes[0]):
                 node.kill()
             restore_disks(hosts, [successor], disks)
         assert_queries_fail(hosts, replaced)
 
 
-def test_reads_beside_a_restarted_standby_need_half_of_the_voters_or_force(tmp_path):
+def test_reads_beside_a_restarted_standby_need_most_nodes_or_force(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
         hosts.start()
         hosts.data_nodes[1].kill()
         wait_until(lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
-        query = "SELECT 1 FROM pg_database"
         hosts.standby.kill()
-        assert hosts.execute(query)
-        hosts.data_nodes[0].kill()
         start_nodes(hosts, [hosts.standby])
+        query = "SELECT 1 FROM pg_database"
         wait_until(lambda: "mppctl start --force" in fetch_error(hosts, hosts.coordinator))
-        hosts.run(
-            "start", hosts.coordinator, "--force", "--node=coordinator", "--timeout=3", check=False
-        )
+        hosts.run("start", hosts.coordinator, "--force", "--timeout=3", check=False)
         wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.OperationalError,))
 
 
@@ -112,6 +113,7 @@ def test_replaced_coordinator_awaits_a_returned_node_after_its_restart(tmp_path)
         create_accounts(hosts)
         *voters, informed_node = hosts.data_nodes
         hosts.run("stop", informed_node)
+        wait_for_voters(hosts, 3)
         replaced = hosts.coordinator
         with replaced.pause():
             disks = copy_disks(voters)
@@ -123,17 +125,12 @@ def test_replaced_coordinator_awaits_a_returned_node_after_its_restart(tmp_path)
                 node.kill()
             restore_disks(hosts, voters, disks)
             log_offset = len(replaced.read_log())
-        wait_for_reconnection(replaced, voters, log_offset)
+        wait_for_reconnection(hosts, replaced, voters, log_offset)
         replaced.kill()
         hosts.run("detach-standby", replaced, "--timeout=15", check=False)
         assert_queries_fail(hosts, replaced)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the only voter is rolled back, and no informed node answers",
-)
 def test_replaced_coordinator_awaits_a_drained_node_that_was_running(tmp_path):
     with ManualHosts(tmp_path / "hosts", node_count=2) as hosts:
         hosts.start()
@@ -152,7 +149,7 @@ def test_replaced_coordinator_awaits_a_drained_node_that_was_running(tmp_path):
                 node.kill()
             restore_disks(hosts, voters, disks)
             log_offset = len(replaced.read_log())
-        wait_for_reconnection(replaced, voters, log_offset)
+        wait_for_reconnection(hosts, replaced, voters, log_offset)
         run_mppctl("detach-standby", *hosts.get_layout(replaced)[:2], "--timeout=8", check=False)
         assert_queries_fail(hosts, replaced)
 
@@ -173,7 +170,7 @@ def test_coordinator_continues_with_restarted_nodes_beside_a_lost_one(
             start_nodes(hosts, [hosts.standby])
         start_nodes(hosts, hosts.data_nodes[:2])
         if is_standby_restarted:
-            wait_for_reconnection(hosts.coordinator, hosts.data_nodes[:2], log_offset)
+            wait_for_reconnection(hosts, hosts.coordinator, hosts.data_nodes[:2], log_offset)
             hosts.run("start", hosts.coordinator, "--force", "--timeout=3", check=False)
         query = "INSERT INTO notes VALUES (1) RETURNING id"
         wait_until(lambda: hosts.execute(query), ignored_errors=(psycopg.OperationalError,))
@@ -196,9 +193,9 @@ def test_node_states_from_before_the_pause_confirm_no_rolled_back_standby(tmp_pa
             restore_disks(hosts, [successor], disks)
             # The dispatcher resumes after the succession worker has reached the standby.
             send_signal(list(other_pids), signal.SIGCONT)
-            wait_until(lambda: "did not confirm" in fetch_error(hosts, replaced))
+            wait_until(lambda: "has restarted" in fetch_error(hosts, replaced))
         for _ in range(2):
-            assert "did not confirm" in fetch_error(hosts, replaced)
+            assert "has restarted" in fetch_error(hosts, replaced)
 
 
 def test_crashed_coordinator_awaits_no_stopped_drained_node(tmp_path):

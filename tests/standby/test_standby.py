@@ -44,14 +44,6 @@ def begin_unreplicated_commit(hosts, last_statement="SELECT"):
     return connection, commit
 
 
-def is_write_refused(hosts):
-    try:
-        hosts.execute("BEGIN; INSERT INTO accounts VALUES (0, 0); ROLLBACK")
-    except psycopg.OperationalError as error:
-        return "standby coordinator did not confirm" in str(error)
-    return False
-
-
 def promote_after_loss(hosts):
     hosts.coordinator.kill()
     hosts.run("start", hosts.standby)
@@ -108,9 +100,10 @@ def test_cancel_does_not_end_the_wait_for_the_standby(hosts, trigger):
     ((pid,),) = hosts.execute(SYNC_WAITERS)
     if trigger == "cancel":
         connection.cancel_safe()
-    # The voters confirm reads, which do not see the commit.
-    assert hosts.execute(BALANCE) == [(0,)]
-    wait_until(lambda: is_write_refused(hosts))
+    with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
+        hosts.execute("INSERT INTO accounts VALUES (0, 0)")
+    with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
+        hosts.execute(BALANCE)
     if trigger == "none":
         assert not commit.done()
     else:
@@ -199,8 +192,9 @@ def test_detached_standby_cannot_take_over(hosts):
     assert "is not attached" in hosts.run("promote", hosts.standby, check=False).stderr
     hosts.coordinator.kill()
     assert "lacks commits" in hosts.run("promote", hosts.standby, check=False).stderr
+    # Without the election, the data nodes still refuse the standby's disk.
     refusal = hosts.run("promote", hosts.standby, "--force", check=False)
-    assert "lacks commits" in refusal.stderr
+    assert "had been detached and lacks commits" in refusal.stderr
     hosts.run("start", hosts.coordinator)
     assert hosts.fetch_balance() == 1
     hosts.run("attach-standby", hosts.standby)
@@ -216,49 +210,52 @@ def test_promoted_standby_cannot_be_detached(hosts):
     # The old coordinator cannot ask its partner, as in a partition.
     with hosts.coordinator.pause():
         refusal = hosts.run("detach-standby", old, check=False)
-    assert refusal.returncode != 0
+    assert f'have chosen node "{hosts.coordinator.name}"' in refusal.stderr
     assert not old.get_pid()
     assert hosts.fetch_balance() == 1
 
 
-def test_node_that_lost_its_record_cannot_elect_a_second_coordinator(tmp_path):
+def test_node_that_lost_its_vote_cannot_elect_a_second_coordinator(tmp_path):
     with Hosts(tmp_path / "hosts") as hosts:
         hosts.start()
         first, _ = hosts.data_nodes
         hosts.standby.kill()
         hosts.run("detach-standby", hosts.coordinator)
-        hosts.execute("CREATE SCHEMA later")
+        vote_paths = [node.data_directory / "mpp_election_votes" for node in hosts.data_nodes]
+        wait_until(lambda: all(path.exists() for path in vote_paths))
         hosts.coordinator.kill()
         first.kill()
-        (first.data_directory / "mpp_register").unlink()
+        for path in first.data_directory.glob("mpp_election_votes*"):
+            path.unlink()
         for node in (first, hosts.standby):
             hosts.run("start", node)
         refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
         assert "did not get enough votes" in refusal.stderr
 
 
-def test_one_of_two_voters_elects_no_server_but_suffices_for_a_detachment(tmp_path):
+def test_promotion_and_detachment_with_one_data_node_each(tmp_path):
+    """Each command reaches only one data node, as in a partition. The first one breaks the tie."""
     with Hosts(tmp_path / "hosts") as hosts:
         hosts.start()
         create_accounts(hosts)
         first, second = hosts.data_nodes
-        for silent_node in (first, second):
-            with hosts.coordinator.pause(), silent_node.pause():
-                refusal = hosts.run("promote", hosts.standby, "--timeout=1", check=False)
-                assert "did not get enough votes" in refusal.stderr
-                assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
-                hosts.standby.kill()
-            hosts.run("start", hosts.standby)
-        hosts.standby.kill()
+        hosts.coordinator.kill()
+        with first.pause():
+            refusal = hosts.run("promote", hosts.standby, "--timeout=1", check=False)
+            assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
+            hosts.standby.kill()
+        assert "did not get enough votes" in refusal.stderr
         with second.pause():
             hosts.run("detach-standby", hosts.coordinator)
-            hosts.execute("CREATE SCHEMA later")
             hosts.coordinator.kill()
         hosts.run("start", hosts.standby)
-        assert "lacks commits" in hosts.run("promote", hosts.standby, check=False).stderr
+        refusal = hosts.run("promote", hosts.standby, check=False)
+        assert 'have chosen node "coordinator"' in refusal.stderr
+        # If the first node lost its vote in a crash, the standby would win unanimously.
         first.kill()
         hosts.run("start", first)
-        assert "lacks commits" in hosts.run("promote", hosts.standby, check=False).stderr
+        refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
+        assert "did not get enough votes" in refusal.stderr
         hosts.run("start", hosts.coordinator)
         hosts.execute(DEPOSIT)
         assert hosts.fetch_balance() == 1
@@ -305,7 +302,8 @@ def test_promotion_after_a_failover_that_the_standby_has_missed(tmp_path):
         with hosts.data_nodes[0].pause():
             hosts.coordinator.wait_for_fault("shard_map_after_flush")
             hosts.coordinator.disarm_fault("shard_map_after_flush")
-            wait_until(lambda: is_write_refused(hosts))
+            with pytest.raises(psycopg.OperationalError):
+                hosts.execute(BALANCE)
             assert hosts.execute("SELECT shard FROM mpp.shards WHERE node = 'data0' AND is_leader")
             hosts.coordinator.kill()
         hosts.run("start", hosts.standby)

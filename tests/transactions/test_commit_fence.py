@@ -1,7 +1,6 @@
 """No setting, copy or replication worker acknowledges a commit that the promoted standby lacks."""
 
 import subprocess
-from contextlib import suppress
 
 import psycopg
 import pytest
@@ -21,7 +20,6 @@ def hosts(tmp_path):
     with ManualHosts(tmp_path / "hosts", settings=SETTINGS) as hosts:
         hosts.start()
         hosts.execute("CREATE TABLE notes (id int PRIMARY KEY) USING heap")
-        hosts.execute("CREATE TABLE events (id int)")
         yield hosts
 
 
@@ -43,18 +41,8 @@ def begin_unreplicated_commit(hosts):
 
 
 def wait_for_standby_timeout(hosts):
-    """Returns after mpp.peer_timeout, in which no row has become visible."""
-
-    def is_write_refused():
-        try:
-            hosts.execute("BEGIN; INSERT INTO events VALUES (1); ROLLBACK")
-        except psycopg.OperationalError as error:
-            return UNCONFIRMED in str(error)
-        return False
-
-    wait_until(is_write_refused)
-    with suppress(psycopg.OperationalError):
-        assert hosts.execute(NOTES) == []
+    with pytest.raises(psycopg.OperationalError, match=UNCONFIRMED):
+        hosts.execute(NOTES)
 
 
 def promote_after_loss(hosts):
@@ -151,10 +139,10 @@ def test_volatile_functions_need_a_confirmation(hosts):
         "nextval('numbers')",
         "lo_get(77777)",
     ]
-    with hosts.standby.pause(), hosts.data_nodes[0].pause(), hosts.data_nodes[1].pause():
+    with hosts.standby.pause():
         runs = {call: run_in_background(hosts.execute, f"SELECT {call}") for call in calls}
         for call, run in runs.items():
-            assert isinstance(run.exception(), psycopg.OperationalError), call
+            assert UNCONFIRMED in str(run.exception()), call
         views = "pg_stat_activity, pg_stat_replication, pg_locks, pg_replication_slots, mpp.standby"
         assert hosts.execute(f"SELECT count(*) > 0, pg_current_wal_lsn() > '0/0' FROM {views}") == [
             (True, True)

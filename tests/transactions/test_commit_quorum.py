@@ -13,7 +13,6 @@ from harness.shards import keep_three_copies, list_copy_counts, wait_for_balance
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 NOTE = "INSERT INTO notes VALUES (1)"
-WAITERS = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 SETTINGS = {"mpp.peer_timeout": "3s", "max_prepared_transactions": 2}
 MIRROR_SETTINGS = {**SETTINGS, "mpp.failover_delay": "100ms"}
 
@@ -46,14 +45,13 @@ def test_commit_is_refused_while_most_nodes_are_down(start_cluster):
     cluster.execute("CREATE DATABASE other")
     cluster.data_nodes[0].kill()
     wait_for_up_count(cluster, 0)
-    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.voters WHERE NOT is_active"))
     for statement in (
         "DROP DATABASE other",
         "INSERT INTO notes VALUES (1)",
         "BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'later'",
         "COMMIT PREPARED 'earlier'",
     ):
-        with pytest.raises(psycopg.OperationalError, match=r"needs half of the voters.*data0"):
+        with pytest.raises(psycopg.OperationalError, match=r"needs half of the data nodes.*data0"):
             cluster.execute(statement)
     assert cluster.execute("TABLE notes") == []
     cluster.connect(dbname="other")
@@ -66,46 +64,37 @@ def test_commit_is_refused_while_most_nodes_are_down(start_cluster):
     assert cluster.execute("TABLE notes ORDER BY id") == [(0,), (2,)]
 
 
-def begin_unpublished_commit(cluster, connection, statement):
-    """Kills the only voter after the decision. Returns the run of `statement`."""
-    cluster.coordinator.arm_fault("commit_before_decision", "pause")
-    commit = run_in_background(connection.execute, statement)
-    cluster.coordinator.wait_for_fault("commit_before_decision")
-    with cluster.data_nodes[0].pause():
-        cluster.coordinator.disarm_fault("commit_before_decision")
-        wait_until(lambda: cluster.execute(f"{WAITERS} AND pid = {connection.info.backend_pid}"))
-        cluster.data_nodes[0].kill()
-    return commit
-
-
 @pytest.mark.parametrize("is_cancelled", [False, True])
-def test_commit_that_loses_its_voters_after_the_decision_waits(start_cluster, is_cancelled):
-    cluster = start_cluster(1, {**SETTINGS, "mpp.peer_timeout": "8s"})
+def test_commit_that_loses_its_nodes_after_the_decision_waits(start_cluster, is_cancelled):
+    cluster = start_cluster(1, SETTINGS)
     create_accounts(cluster)
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
     connection = cluster.connect()
     pid = connection.info.backend_pid
-    deposit = begin_unpublished_commit(cluster, connection, DEPOSIT)
+    deposit = run_in_background(connection.execute, DEPOSIT)
+    cluster.coordinator.wait_for_fault("commit_after_decision")
+    cluster.data_nodes[0].kill()
+    cluster.coordinator.disarm_fault("commit_after_decision")
     wait_for_up_count(cluster, 0)
+    waiter = f"SELECT 1 FROM pg_stat_activity WHERE pid = {pid} AND wait_event = 'Extension'"
+    wait_until(lambda: deposit.done() or cluster.execute(waiter))
     assert not deposit.done()
     if is_cancelled:
         cluster.execute(f"SELECT pg_cancel_backend({pid})")
         wait_until(deposit.done)
     cluster.start()
     assert isinstance(deposit.exception(), psycopg.OperationalError if is_cancelled else type(None))
-    wait_until(lambda: not cluster.execute(f"{WAITERS} AND pid = {pid}"))
     assert cluster.fetch_value(BALANCE) == 1
 
 
-def test_detachment_needs_the_voters(start_cluster):
+def test_detachment_of_a_local_standby_keeps_the_quorum(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     cluster.add_standby()
     cluster.data_nodes[0].kill()
-    wait_until(lambda: cluster.execute("TABLE mpp.voters") == [("data0", False)])
-    with pytest.raises(psycopg.OperationalError, match="needs half of the voters"):
+    wait_for_up_count(cluster, 0)
+    run_mppctl("detach-standby", "--dir", cluster.directory)
+    with pytest.raises(psycopg.OperationalError, match="needs half of the data nodes"):
         cluster.execute("CREATE SCHEMA unconfirmed")
-    refusal = run_mppctl("detach-standby", "--dir", cluster.directory, "--timeout=2", check=False)
-    assert "did not get enough votes" in refusal.stderr
-    assert cluster.fetch_value("SELECT state FROM mpp.standby") == "attached"
 
 
 def test_unconfirmed_old_disk_does_not_serve_heap_tables(start_cluster):
@@ -134,9 +123,7 @@ def test_node_with_an_empty_disk_does_not_confirm_an_old_disk(start_cluster):
     empty_node.destroy()
     shutil.rmtree(empty_node.data_directory)
     start_nodes(cluster, [coordinator, stale_node, empty_node])
-    answers = (
-        "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'is empty|waits for data nodes' OR state = 'up'"
-    )
+    answers = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'is empty|waits for most' OR state = 'up'"
     wait_until(lambda: len(cluster.execute(answers)) == 2)
     with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
         cluster.execute("TABLE notes")
@@ -150,9 +137,7 @@ def test_nodes_that_were_removed_in_turn_do_not_confirm_an_old_disk(start_cluste
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     old_disk = copy_idle_disk(coordinator)
     remove_node(cluster, first_node)
-    second_node.kill()
-    run_mppctl("start", "--dir", cluster.directory, "--node=coordinator", "--force")
-    wait_for_removal(cluster, second_node)
+    remove_node(cluster, second_node)
     cluster.execute("INSERT INTO notes VALUES (1)")
     cluster.kill()
     coordinator.restore_disk(old_disk)
@@ -179,9 +164,8 @@ def test_restart_publishes_no_layout_that_most_nodes_lack(start_cluster):
     second_node.kill()
     coordinator.kill("pg_mpp dispatcher")
     coordinator.disarm_all_faults()
-    waiting_nodes = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'waits for data nodes'"
-    wait_until(lambda: cluster.execute(waiting_nodes), ignored_errors=(psycopg.Error,))
-    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+    wait_for_up_count(cluster, 1)
+    with pytest.raises(psycopg.OperationalError, match="needs half of the data nodes"):
         cluster.execute(NOTE)
 
     start_nodes(cluster, [second_node])
@@ -233,18 +217,31 @@ def test_most_nodes_catch_up_with_empty_disks(start_cluster):
     assert cluster.fetch_value(BALANCE) == 1
 
 
-@pytest.mark.parametrize("setting", ["statement_timeout", "transaction_timeout"])
-def test_commit_that_waits_for_its_voters_is_invisible_and_times_out(start_cluster, setting):
-    cluster = start_cluster(1, {**SETTINGS, "mpp.peer_timeout": "8s"})
+def test_commit_that_waits_for_its_nodes_blocks_no_reader_and_times_out(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
     cluster.execute("CREATE TABLE events (id int); CREATE TABLE notes (id int) USING heap")
-    connection = cluster.connect(options=f"-c {setting}=10s")
-    commit = begin_unpublished_commit(cluster, connection, f"{NOTE}; INSERT INTO events VALUES (1)")
-    assert isinstance(commit.exception(timeout=120), psycopg.OperationalError)
-    assert connection.broken
-    assert cluster.execute("TABLE notes") == []
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
+    statements = ["SET statement_timeout = '5s'", "SET transaction_timeout = '5s'", "LOCK notes"]
+    connections = [cluster.connect() for _ in statements]
+    pids = ", ".join(str(connection.info.backend_pid) for connection in connections)
+    for connection, statement in zip(connections, statements, strict=True):
+        connection.execute("BEGIN; INSERT INTO events VALUES (1)")
+        (gxid,) = connection.execute("SELECT pg_current_xact_id()").fetchone()
+        connection.pgconn.send_query(f"{statement}; COMMIT".encode())
+        status = f"SELECT pg_xact_status('{gxid}')"
+        wait_until(lambda status=status: cluster.fetch_value(status) == "committed")
+    cluster.data_nodes[0].kill()
+    cluster.coordinator.disarm_fault("commit_after_decision")
+    assert cluster.connect(options="-c lock_timeout=20s").execute("TABLE notes").fetchall() == []
+
+    connections.pop().close()
+    wait_until(lambda: not cluster.execute(f"SELECT 1 FROM pg_stat_activity WHERE pid IN ({pids})"))
+    for connection in connections:
+        results = list(iter(connection.pgconn.get_result, None))
+        assert [result.command_status for result in results].count(b"COMMIT") == 0
+    assert 'needs half of the data nodes, and data node "data0"' in cluster.coordinator.read_log()
     cluster.start()
-    wait_until(lambda: cluster.execute("TABLE notes"))
-    assert cluster.execute("TABLE events") == [(1,)]
+    assert cluster.fetch_value("SELECT count(*) FROM events") == len(statements)
 
 
 def test_empty_coordinator_beside_used_nodes_serves_nothing(start_cluster):

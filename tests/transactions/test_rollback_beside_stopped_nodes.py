@@ -50,9 +50,9 @@ def roll_back_growth(hosts):
         node.restore_disk(old_disk)
 
 
-def fetch_error(hosts, query=None):
+def fetch_error(hosts):
     with pytest.raises(psycopg.OperationalError) as error:
-        hosts.execute(query or make_balance_query())
+        hosts.execute(make_balance_query())
     return str(error.value)
 
 
@@ -60,7 +60,7 @@ def assert_data1_is_awaited(hosts):
     wait_until(lambda: "data1" in fetch_error(hosts))
     # Each attempt waits for mpp.peer_timeout.
     for _ in range(2):
-        assert "data1" in fetch_error(hosts, "SELECT FROM pg_database")
+        assert "data1" in fetch_error(hosts)
 
 
 @pytest.mark.parametrize("history", ["new", "drained", "removed", "failed"])
@@ -112,11 +112,6 @@ def test_rolled_back_machine_awaits_a_formerly_removed_node(hosts):
     wait_until(lambda: "old copy" in fetch_error(hosts))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the only voter is rolled back, and no informed node answers",
-)
 def test_rolled_back_configuration_awaits_a_formerly_drained_node(hosts):
     shrink_to_first_node(hosts, is_drained=True, is_running=True)
     roll_back_machines(hosts)
@@ -172,10 +167,14 @@ def test_emptied_node_blocks_no_restart(hosts, is_drained, is_running):
         assert hosts.fetch_balance() == 7
 
 
-def test_drained_node_that_is_lost_in_the_power_cut_blocks_no_restart(hosts):
+def test_drained_node_that_is_lost_in_the_power_cut_needs_one_forced_start(hosts):
     node = shrink_to_first_node(hosts, is_drained=True, is_running=True)
     hosts.coordinator.kill()
     node.kill()
+    restart_base_servers(hosts)
+    assert_data1_is_awaited(hosts)
+    hosts.run("start", hosts.coordinator, "--force")
+    hosts.execute("SELECT mpp.refresh_shard_views()")
     restart_base_servers(hosts)
     assert hosts.fetch_balance() == 0
 

@@ -215,8 +215,8 @@ void validate_archive(const ArchiveConfig& archive) {
 
 ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
   check_keys(table, {"directory", "local_host", "secret", "secret_file", "password",
-                     "password_file", "settings", "set_options", "mirrors", "voters", "mirror",
-                     "coordinator", "data", "standby", "archive"});
+                     "password_file", "settings", "set_options", "mirrors", "mirror", "coordinator",
+                     "data", "standby", "archive"});
   ClusterConfig config{.local_host = get_value<std::string>(table, "local_host", ""),
                        .secret = read_credential(table, "secret", path),
                        .password = read_credential(table, "password", path)};
@@ -226,11 +226,6 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
   if (table.contains("archive"))
     config.archive = parse_archive(require_table(table.get("archive"), "archive"));
   add_settings(table.get("settings"), "", config.settings);
-  if (const toml::node* voters = table.get("voters")) {
-    if (voters->value_or(0) != 5 && voters->value_or(std::string()) != "all")
-      throw_error("\"voters\" in line {} must be 5 or \"all\"", voters->source().begin.line);
-    config.settings["mpp.voters"] = voters->value_or("5");
-  }
   if (const toml::array* names = table["set_options"].as_array()) {
     for (const toml::node& name : *names) {
       if (config.settings.contains(name.value_or("")))
@@ -444,8 +439,7 @@ void add_setting(Settings& settings, std::string_view name, std::string_view val
   if (std::ranges::any_of(value, absl::ascii_iscntrl)) {
     throw_error("the value of setting \"{}\" contains a control character", name);
   }
-  // Release 0.3 has this setting. A cluster that had witnesses gets five voters.
-  if (lower_name != "mpp.enable_witnesses") settings[lower_name] = value;
+  settings[lower_name] = value;
 }
 
 }  // namespace mppctl

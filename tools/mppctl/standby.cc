@@ -19,6 +19,7 @@
 #include "mppctl/replication.h"
 #include "mppctl/upgrade.h"
 #include "transaction/failover/coordinator_failover.h"
+#include "transaction/quorum.h"
 
 namespace mppctl {
 namespace {
@@ -61,40 +62,27 @@ bool is_attached(const Server& server) {
 // Returns "complete", "lost" or "timeout".
 std::string run_succession_command(Connection& connection, const char* command,
                                    Clock::time_point deadline) {
-  std::string result;
-  const auto run_command = [&] {
-    const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
-    result = connection.fetch_value(fmt::format("SELECT mpp.run_succession_command('{}', {})",
-                                                command, std::max<int64_t>(timeout.count(), 1)));
-    return result != "repeat";
-  };
-  return wait_until(run_command, deadline) ? result : "timeout";
+  const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
+  return connection.fetch_value(fmt::format("SELECT mpp.run_succession_command('{}', {})", command,
+                                            std::max<int64_t>(timeout.count(), 1)));
 }
 
 // Makes the server of `connection`, which is `node`, continue without its partner.
-void win_election(const NodeConfig& node, Connection& connection, bool is_forced,
-                  Clock::time_point deadline) {
+void win_election(const ClusterConfig& config, const NodeConfig& node, Connection& connection,
+                  bool is_forced, Clock::time_point deadline) {
   const std::string result =
       run_succession_command(connection, is_forced ? "force_alone" : "continue_alone",
                              std::min(deadline, Clock::now() + kElectionTimeout));
   if (result == "lost") {
-    std::string reason;
-    try {
-      // A coordinator answers with the evidence.
-      if (connection.fetch_value("SELECT pg_is_in_recovery()") == "f")
-        connection.execute_statement("SELECT FROM pg_database");
-    } catch (const std::runtime_error& error) {
-      reason = fmt::format(": {}", error.what());
-    }
     throw_error(
-        "node \"{0}\" did not get enough votes, because it is not attached or has an old disk, and "
-        "lacks commits{1}\n\"mppctl attach-standby --node {0}\" makes it the standby.",
-        node.name, reason);
+        "the data nodes have chosen node \"{0}\" to commit alone, so node \"{1}\" is not attached "
+        "and lacks commits; \"mppctl attach-standby --node {1}\" makes it the standby",
+        config.find_partner(node)->name, node.name);
   }
   if (result == "timeout") {
     throw_error(
         "node \"{}\" did not get enough votes of the data nodes\n"
-        "Start or reconnect most of the voters, or all if most have restarted. "
+        "Start or reconnect them; if most have restarted, each that the configuration has in use. "
         "If its disk is not an old copy, and its partner is certain to "
         "stay down and has not continued alone, use --force.",
         node.name);
@@ -210,7 +198,9 @@ std::string find_obstacle_to_new_cluster(const ClusterConfig& config, const fs::
   });
   if (is_any_used) return "the data nodes belong to an existing cluster";
   std::erase(errors, "");
-  return errors.empty() || 2 * errors.size() < nodes.size() ? "" : errors[0];
+  const size_t answered_count = nodes.size() - errors.size();
+  return mpp::has_activation_quorum({answered_count, answered_count}, nodes.size()) ? ""
+                                                                                    : errors[0];
 }
 
 // Returns whether a server without a data directory is to become the standby. The partner's silence
@@ -255,6 +245,19 @@ Server select_pair_server(const ClusterConfig& config, const fs::path& directory
                 servers.empty() ? "no" : "more than one", description);
   }
   return servers[0];
+}
+
+// Stops the partner if it is on this machine. It can then not continue alone, so the data nodes
+// need not vote, unless they must check the disk of the server of `connection`. Returns whether
+// that is so, and the partner had `expected_role`.
+bool fence_local_partner(Connection& connection, const Server& partner,
+                         CoordinatorRole expected_role, Clock::time_point deadline) {
+  const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+  if (!status || status->history_state != mpp::HistoryState::kConfirmed ||
+      read_coordinator_role(partner) != expected_role)
+    return false;
+  partner.stop(true, deadline);
+  return read_coordinator_role(partner) == expected_role;
 }
 
 // Throws unless the coordinator of `connection` is accepted by the data nodes, or `server` has no
@@ -502,14 +505,13 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
   }
   // The election would disqualify the only intact copy of a damaged file.
   if (is_attached(server)) check_coordinator_files(*connection);
-  // If a standby has been promoted meanwhile, the source loses, and nothing is overwritten.
-  win_election(source, *connection, is_forced, context.deadline);
+  // Once the source has won, neither this server nor a standby on another machine can be promoted.
+  // If either has been promoted meanwhile, the source loses, and nothing is overwritten.
+  win_election(config, source, *connection, is_forced, context.deadline);
   check_replacement(server, source, *connection, context.deadline);
   set_standby_address(*connection, server.get_node());
-  server.stop(true, context.deadline);
-  // A standby that has every commit can win until it has stopped.
-  win_election(source, *connection, is_forced, context.deadline);
   fs::remove(server.get_data_directory() / kAttachedFileName);
+  server.stop(true, context.deadline);
   server.check_ports();
   drop_replication_slot(*connection, context.deadline);
   create_replica(server, source, config.secret, context,
@@ -614,7 +616,9 @@ void promote_standby(const Options& options) {
   write_resize_evidence(server, context);
   Connection connection = connect_for_promotion(config, server, context);
   const Server partner(*config.find_partner(server.get_node()), directory);
-  win_election(server.get_node(), connection, options.is_forced, deadline);
+  const bool is_fenced =
+      fence_local_partner(connection, partner, CoordinatorRole::kPrimary, deadline);
+  win_election(config, server.get_node(), connection, options.is_forced || is_fenced, deadline);
   if (partner.has_data_directory()) partner.stop(true, deadline);
   if (!wait_until(
           [&] { return connection.fetch_value("SELECT state FROM mpp.standby") == "detached"; },
@@ -653,17 +657,24 @@ void detach_standby(const Options& options) {
   server.start(context);
   Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
   const Server standby(*partner, directory);
+  const auto discard_attachment = [&] {
+    fs::remove(standby.get_data_directory() / kAttachedFileName);
+    mpp::remove_redundant_file(standby.get_data_directory() / mpp::kCoordinatorStateFileName);
+    sync_path(standby.get_data_directory());
+  };
+  const bool is_fenced =
+      fence_local_partner(connection, standby, CoordinatorRole::kStandby, context.deadline);
+  if (is_fenced) discard_attachment();
   try {
-    win_election(server.get_node(), connection, options.is_forced, context.deadline);
+    win_election(config, server.get_node(), connection, options.is_forced || is_fenced,
+                 context.deadline);
   } catch (const std::runtime_error&) {
     if (was_stopped) server.stop(true, context.deadline);
     throw;
   }
   if (is_replica(standby)) {
     standby.stop(true, context.deadline);
-    fs::remove(standby.get_data_directory() / kAttachedFileName);
-    mpp::remove_redundant_file(standby.get_data_directory() / mpp::kCoordinatorStateFileName);
-    sync_path(standby.get_data_directory());
+    discard_attachment();
   }
   drop_replication_slot(connection, context.deadline);
   const std::string problems = wait_for_nodes_after_election(connection, server, context.deadline);

@@ -8,9 +8,6 @@
 namespace mppctl {
 namespace {
 
-// The time that a coordinator may need to publish a position without its standby.
-constexpr int kDetachmentMarginMs = 1500;
-
 // In milliseconds. A value is 0 if it is disabled or not recognized; the server checks the syntax.
 struct Timeouts {
   int64_t peer_timeout = 0;
@@ -47,11 +44,11 @@ std::string describe_invalid_order(const Timeouts& timeouts) {
         "standby fails statements",
         peer_timeout, detachment_delay);
   }
-  if (promotion_delay > 0 && promotion_delay - kDetachmentMarginMs < detachment_delay) {
+  if (promotion_delay > 0 && promotion_delay - mpp::kVoteTimeout.count() < detachment_delay) {
     return fmt::format(
         "mpp.promotion_delay ({} ms) must exceed mpp.detachment_delay ({} ms) by at least {} ms; "
         "otherwise a silent standby ends all sessions",
-        promotion_delay, detachment_delay, kDetachmentMarginMs);
+        promotion_delay, detachment_delay, mpp::kVoteTimeout.count());
   }
   return {};
 }

@@ -36,30 +36,19 @@ void terminate_sessions(bool (*is_selected)(const LocalPgBackendStatus& session)
   });
 }
 
-// Precondition: of the auxiliary processes, only the startup process has the selected events.
-bool has_replay_wait_event(bool (*is_selected)(uint32 event)) {
-  return std::ranges::any_of(std::span(GetPGProcByNumber(MaxBackends), NUM_AUXILIARY_PROCS),
-                             [&](const PGPROC& process) {
-                               return process.pid != 0 && is_selected(process.wait_event_info);
-                             });
+// Of the auxiliary processes, only the startup process has these wait events.
+bool is_replay_waiting_for_sessions() {
+  return std::ranges::any_of(
+      std::span(GetPGProcByNumber(MaxBackends), NUM_AUXILIARY_PROCS), [](const PGPROC& process) {
+        const uint32 event = process.wait_event_info;
+        return process.pid != 0 &&
+               ((event & 0xFF000000) == PG_WAIT_LOCK || event == WAIT_EVENT_BUFFER_PIN ||
+                event == WAIT_EVENT_RECOVERY_CONFLICT_SNAPSHOT ||
+                event == WAIT_EVENT_RECOVERY_CONFLICT_TABLESPACE);
+      });
 }
 
 }  // namespace
-
-bool is_replay_waiting_for_sessions() {
-  return has_replay_wait_event([](uint32 event) {
-    return (event & 0xFF000000) == PG_WAIT_LOCK || event == WAIT_EVENT_BUFFER_PIN ||
-           event == WAIT_EVENT_RECOVERY_CONFLICT_SNAPSHOT ||
-           event == WAIT_EVENT_RECOVERY_CONFLICT_TABLESPACE;
-  });
-}
-
-bool is_replay_waiting_for_wal() {
-  return has_replay_wait_event([](uint32 event) {
-    return event == WAIT_EVENT_RECOVERY_WAL_STREAM ||
-           event == WAIT_EVENT_RECOVERY_RETRIEVE_RETRY_INTERVAL;
-  });
-}
 
 void terminate_client_sessions() {
   terminate_sessions([](const LocalPgBackendStatus&) { return true; });

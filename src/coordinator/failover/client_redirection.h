@@ -10,11 +10,6 @@ void terminate_client_sessions();
 // The same during a promotion, for the sessions in a transaction, if the replay waits for one.
 void terminate_conflicting_sessions();
 
-// Returns whether the replay waits for a session's lock, snapshot or buffer pin.
-bool is_replay_waiting_for_sessions();
-// Returns whether the startup process has replayed all the WAL that it can get.
-bool is_replay_waiting_for_wal();
-
 // For a session, after it has reported its parameters. If the server may have been replaced,
 // reports it as a standby, so that a client that asks for the primary tries its next host.
 void redirect_new_client();

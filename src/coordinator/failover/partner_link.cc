@@ -11,6 +11,7 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "common/thread.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/shared_status.h"
 #include "coordinator/failover/stream_gate.h"
@@ -55,8 +56,7 @@ bool have_all_addresses_refused(std::string_view message) {
 
 }  // namespace
 
-PartnerLink::PartnerLink(RegisterLink& link)
-    : register_link_(link), thread_(start_thread("mpp partner", [this] { keep_connected(); })) {}
+PartnerLink::PartnerLink() : thread_(start_thread("mpp partner", [this] { keep_connected(); })) {}
 
 PartnerLink::~PartnerLink() {
   is_stopping_ = true;
@@ -110,16 +110,16 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
     check_connection(PQstatus(connection.get()) != CONNECTION_BAD, connection.get());
     wait_for_socket(connection.get(), step == PGRES_POLLING_READING ? POLLIN : POLLOUT);
   }
-  for (uint64_t round_number = 0; !is_stopping_;) {
-    if (round_number != 0) wait_for_round_request(round_number, kPollInterval);
-    round_number = begin_confirmation_round();
+  for (bool is_first_round = true; !is_stopping_; is_first_round = false) {
+    const uint64_t round_number =
+        begin_confirmation_round(is_first_round ? std::chrono::milliseconds(0) : kPollInterval);
+    const auto request_time = std::chrono::steady_clock::now();
     PartnerStatus status = fetch_status(connection.get());
     logged_failure_.clear();
     const MutexLock lock(mutex_);
     if (connection_string != connection_string_) return;
     if (status.state.role == CoordinatorRole::kStandby && status.state.own_name == standby_name_) {
-      register_link_.lock_client()->handle_standby_reply(
-          0, status.contested_election_id == 0 ? status.stream_token : 0, round_number);
+      if (record_standby_answer(status.stream_token, request_time)) confirm_round(round_number);
     } else if (status.state.role < CoordinatorRole::kStandby &&
                status.state.standby_name == own_name_ &&
                status.history_state == HistoryState::kConfirmed &&
@@ -130,6 +130,7 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
     observation_.partner = std::move(status);
     observation_.is_partner_shut_down = false;
     observation_.is_partner_port_closed = false;
+    if (is_first_round) ++observation_.connection_count;
   }
 }
 

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "common/mutex.h"
-#include "coordinator/failover/register_link.h"
 #include "transaction/failover/coordinator_failover.h"
 
 struct pg_conn;
@@ -17,8 +16,7 @@ inline constexpr char kLinkName[] = "mpp_link";
 // A thread that reads the partner's status ten times a second, and once per confirmation round.
 class PartnerLink {
  public:
-  // `link` gets the standby's answers.
-  explicit PartnerLink(RegisterLink& link);
+  PartnerLink();
   ~PartnerLink();
 
   // `connection_string` is libpq's. An answer confirms a round only if it comes from a standby
@@ -35,7 +33,6 @@ class PartnerLink {
   PartnerStatus fetch_status(pg_conn* connection);
   void wait_for_socket(pg_conn* connection, short events) const;
 
-  RegisterLink& register_link_;
   std::atomic<bool> is_stopping_ = false;
   Mutex mutex_;
   std::string connection_string_ ABSL_GUARDED_BY(mutex_);

@@ -7,9 +7,9 @@
 #include <csignal>
 
 #include "common/fault_point.h"
-#include "coordinator/cluster/shared/publication.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
@@ -25,7 +25,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// A waiting session checks this often for an interrupt.
+// A waiting session checks this often for an interrupt and for a detachment.
 constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr std::chrono::milliseconds kMaxReportAge{500};
 
@@ -61,7 +61,7 @@ struct ConfirmationRounds {
   std::atomic<uint64_t> begun_number = 0;
   WaitableCounter requested_number;
   WaitableCounter confirmed_number;
-  std::atomic<bool> is_standby_confirming = false;
+  std::atomic<uint64_t> recovered_position = 0;
   // Sessions that were told to terminate during a commit, and have not published its position.
   std::atomic<int> terminated_commit_count = 0;
   std::atomic<uint64_t> last_commit_position = 0;
@@ -77,7 +77,7 @@ ConfirmationRounds* rounds;
 enum class CommitPhase : uint8_t { kNone, kCommitting, kTerminated };
 std::atomic<CommitPhase> commit_phase = CommitPhase::kNone;
 
-// A termination request ends PostgreSQL's wait for the publication. The commit then becomes visible
+// A termination request ends PostgreSQL's wait for the standby. The commit then becomes visible
 // before any callback runs, so only the signal handler can warn the other sessions in time.
 void handle_termination_request(int signal_number) {
   CommitPhase expected = CommitPhase::kCommitting;
@@ -85,6 +85,17 @@ void handle_termination_request(int signal_number) {
     ++rounds->terminated_commit_count;
   }
   die(signal_number);
+}
+
+void require_visible_commits_replicated() {
+  if (rounds->terminated_commit_count > 0) require_replicated(GetFlushRecPtr(nullptr));
+  // Saves the lock of the replication queue for all but a session's first statement.
+  static uint64_t replicated_position = 0;
+  const uint64_t position = std::max(rounds->recovered_position.load(),
+                                     get_shared_state().early_visible_commit_position.load());
+  if (position <= replicated_position) return;
+  require_replicated(position);
+  replicated_position = position;
 }
 
 // A reader on the standby need not wait for the WAL writer to flush what no client has committed.
@@ -105,6 +116,7 @@ void initialize_read_confirmation() {
 }
 
 void track_commit_phase(bool is_commit_starting) {
+  if (rounds == nullptr) return;
   if (!is_commit_starting) publish_commit_position();
   if (is_commit_starting) {
     static bool has_handler = false;
@@ -122,66 +134,38 @@ void track_commit_phase(bool is_commit_starting) {
   }
 }
 
-bool is_confirmation_needed() {
-  return may_have_rival() || get_history_state() != HistoryState::kConfirmed ||
-         rounds->terminated_commit_count > 0 ||
-         !wait_for_publication(get_shared_state().early_visible_commit_position, {});
-}
-
 uint64_t request_confirmation() {
+  if (rounds == nullptr) return 0;
   const uint64_t round_number = rounds->begun_number + 1;
   rounds->requested_number.raise_value(round_number);
-  if (!rounds->is_standby_confirming && !RecoveryInProgress()) wake_succession_worker();
   return round_number;
 }
 
-bool is_round_confirmed(uint64_t round_number) {
-  return rounds->confirmed_number.get_value() >= round_number;
-}
-
 void wait_for_confirmation(uint64_t round_number) {
-  require_current_history();
   const auto deadline = std::chrono::steady_clock::now() + get_peer_timeout();
-  // A new cluster has neither voters nor a standby yet.
-  while (may_have_rival() && get_register_state().is_epoch_published) {
+  while (rounds != nullptr && is_standby_required()) {
     pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
     const bool is_confirmed = rounds->confirmed_number.wait_for_value(round_number, kPollInterval);
     pgstat_report_wait_end();
-    if (is_confirmed) break;
+    if (is_confirmed) return require_visible_commits_replicated();
     check_for_interrupts();
     if (std::chrono::steady_clock::now() < deadline) continue;
-    throw Error(sqlstate::kConnectionFailure,
-                fmt::format("the voters and the standby coordinator did not confirm within "
-                            "mpp.peer_timeout ({} ms) that this server is the coordinator",
-                            get_peer_timeout().count()),
-                {},
-                "Start the data nodes. If they are lost, and the standby has not been "
-                "promoted, run \"mppctl start --force\".");
+    require_accepted_standby();
+    throw make_standby_timeout_error();
   }
-  require_published(rounds->terminated_commit_count > 0
-                        ? GetFlushRecPtr(nullptr)
-                        : get_shared_state().early_visible_commit_position.load());
 }
 
-uint64_t begin_confirmation_round() { return ++rounds->begun_number; }
+void set_recovered_position(uint64_t position) { rounds->recovered_position = position; }
+
+uint64_t begin_confirmation_round(std::chrono::milliseconds timeout) {
+  rounds->requested_number.wait_for_value(rounds->begun_number + 1, timeout);
+  return ++rounds->begun_number;
+}
 
 void confirm_round(uint64_t round_number) { rounds->confirmed_number.raise_value(round_number); }
 
-void wait_for_round_request(uint64_t round_number, std::chrono::milliseconds timeout) {
-  rounds->requested_number.wait_for_value(round_number + 1, timeout);
-}
-
-bool is_round_requested(uint64_t round_number) {
-  return rounds->requested_number.get_value() >
-         std::max(round_number, rounds->confirmed_number.get_value());
-}
-
-void set_standby_confirmation(bool is_confirming) { rounds->is_standby_confirming = is_confirming; }
-
-bool is_standby_confirming() { return rounds->is_standby_confirming; }
-
 uint64_t get_commit_position() {
-  return std::max(get_register_state().epoch_position.load(), rounds->last_commit_position.load());
+  return std::max(rounds->recovered_position.load(), rounds->last_commit_position.load());
 }
 
 void report_commit_position(uint64_t round_number, uint64_t position) {

@@ -1,8 +1,8 @@
 #pragma once
 
-// Lets a session confirm that no other server had been elected when a statement began. A round is
-// a request to the standby or to the voters. All statements that wait when it begins share it. On
-// the standby, a round tells up to which position its coordinator had acknowledged commits.
+// Lets a session confirm that the standby had not been promoted when a statement began. A round is
+// one request of the partner link. All statements that wait when it begins share it. On the
+// standby, a round tells up to which position its coordinator had acknowledged commits.
 
 #include <atomic>
 #include <chrono>
@@ -15,29 +15,23 @@ namespace mpp {
 void initialize_read_confirmation();
 
 // The first stage of every transaction callback; `is_commit_starting` is true for the pre-commit
-// event. It detects a commit that SIGTERM made visible before it was published, so that readers
-// wait for that commit's record.
+// event. It detects a commit that SIGTERM made visible before the standby had it, so that readers
+// wait for that commit's record. Does nothing on a server that is not configured for a standby.
 void track_commit_phase(bool is_commit_starting);
 
-// For sessions. Returns false if a statement that has its snapshot may send its result at once.
-bool is_confirmation_needed();
-// Returns the number of a round that has not begun yet, without waiting for it.
+// For sessions. Returns the number of a round that has not begun yet, without waiting for it.
 uint64_t request_confirmation();
-bool is_round_confirmed(uint64_t round_number);
-// Returns when `round_number` is confirmed, and every visible commit is published. Throws Error
-// after mpp.peer_timeout, and PostgresError for an interrupt.
+// Returns when the standby has answered `round_number` and has every visible commit, or has been
+// detached. Throws Error after mpp.peer_timeout, and PostgresError for an interrupt.
 void wait_for_confirmation(uint64_t round_number);
 
-// For any thread of the succession worker. The first returns the number of the round that begins.
-uint64_t begin_confirmation_round();
+// For the succession worker, before its first round. Crash recovery may have made commits visible
+// that the standby lacks; they end at or before `position`.
+void set_recovered_position(uint64_t position);
+// For the thread of the partner link. Waits until a round is requested, or for `timeout`, and
+// returns the number of the round that begins.
+uint64_t begin_confirmation_round(std::chrono::milliseconds timeout);
 void confirm_round(uint64_t round_number);
-// Waits until a round after `round_number` is requested, or for `timeout`.
-void wait_for_round_request(uint64_t round_number, std::chrono::milliseconds timeout);
-// Returns whether a round after `round_number` is requested, and is not confirmed yet.
-bool is_round_requested(uint64_t round_number);
-// Unless the standby confirms rounds, each request wakes the worker, which asks the voters.
-void set_standby_confirmation(bool is_confirming);
-bool is_standby_confirming();
 
 // On a coordinator: a position at or after the record of each acknowledged commit.
 uint64_t get_commit_position();

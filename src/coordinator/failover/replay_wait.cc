@@ -1,7 +1,7 @@
 #include "coordinator/failover/replay_wait.h"
 
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/failover/catalog_dependence.h"
 #include "coordinator/failover/deferred_role_check.h"
 #include "coordinator/failover/monitoring_query.h"
@@ -115,8 +115,8 @@ WaitResult catch_up(WaitLimits limits) {
 
 // Logical decoding reads the past, and needs no later WAL.
 bool is_standby_transaction() {
-  return has_partner() && is_client_session() && RecoveryInProgress() && IsNormalProcessingMode() &&
-         IsTransactionState() && !HistoricSnapshotActive();
+  return is_standby_configured() && is_client_session() && RecoveryInProgress() &&
+         IsNormalProcessingMode() && IsTransactionState() && !HistoricSnapshotActive();
 }
 
 // Only a replication slot gives a standby's transaction a snapshot that is not from the recovery.
@@ -225,7 +225,8 @@ void await_replay_before_assignment(VariableSetStmt* statement) {
 }  // namespace
 
 void request_name_lookup_hook() {
-  if (has_partner() && RecoveryInProgress()) assign_search_path(namespace_search_path, nullptr);
+  if (is_standby_configured() && RecoveryInProgress())
+    assign_search_path(namespace_search_path, nullptr);
 }
 
 void await_replay_before_lookup() {

@@ -4,15 +4,15 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/session/commit_position.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/gxid.h"
-#include "coordinator/cluster/shared/publication.h"
-#include "coordinator/cluster/shared/register_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/failover/client_redirection.h"
 #include "coordinator/failover/monitoring_query.h"
 #include "coordinator/failover/read_confirmation.h"
 #include "coordinator/failover/replay_wait.h"
-#include "coordinator/failover/stream_gate.h"
 #include "postgres/client_session.h"
 #include "postgres/error_boundary.h"
 
@@ -43,13 +43,16 @@ const PQcommMethods* socket_methods;
 // Whether the client's current statement has requested a round. Its nested statements share that
 // round.
 bool has_statement_round = false;
-// The round that must be confirmed before the next result is sent.
+// The round that must be confirmed before the next result is sent. It is 0 if only the server's
+// disk must be.
 std::optional<uint64_t> pending_round_number;
-// Whether the statement reads WAL, which has commits that still wait for their publication.
+// Whether the statement reads WAL, which has commits that still wait for the standby.
 bool is_decoding_wal = false;
 
 void request_statement_round(absl::FunctionRef<bool()> needs_confirmation) {
-  if (has_statement_round || !(is_decoding_wal || is_confirmation_needed())) return;
+  if (has_statement_round ||
+      (!is_standby_required() && get_history_state() == HistoryState::kConfirmed))
+    return;
   if (!is_client_session() || !IsNormalProcessingMode() || RecoveryInProgress() ||
       !needs_confirmation())
     return;
@@ -60,7 +63,8 @@ void request_statement_round(absl::FunctionRef<bool()> needs_confirmation) {
 void confirm_pending_round() {
   if (!pending_round_number) return;
   wait_for_confirmation(*pending_round_number);
-  if (is_decoding_wal) require_published(GetFlushRecPtr(nullptr));
+  require_current_history();
+  if (is_decoding_wal) require_replicated(GetFlushRecPtr(nullptr));
   is_decoding_wal = false;
   pending_round_number.reset();
 }
@@ -152,21 +156,21 @@ int put_message(char type, const char* body, size_t byte_count) {
   return socket_methods->putmessage(type, body, byte_count);
 }
 
-// A logical WAL sender decodes the commits that still wait for their publication too. Its message
-// 'w' begins with the position of the change, which for a commit is the end of its record.
+// A logical WAL sender decodes the commits that still wait for the standby too. Its message 'w'
+// begins with the position of the change, which for a commit is the end of its record.
 void put_stream_message(char type, const char* body, size_t byte_count) {
-  static uint64_t published_position = 0;
+  static uint64_t replicated_position = 0;
   if (am_db_walsender && type == PqMsg_CopyData && byte_count > sizeof(uint64_t) &&
       body[0] == 'w' && MyWalSnd->kind == REPLICATION_KIND_LOGICAL && !RecoveryInProgress()) {
     uint64_t position = 0;
     memcpy(&position, body + 1, sizeof position);
-    if (pg_ntoh64(position) >= published_position) {
+    if (pg_ntoh64(position) >= replicated_position) {
       const uint64_t flush_position = GetFlushRecPtr(nullptr);
       call_cpp([&] {
+        require_replicated(std::min<uint64_t>(pg_ntoh64(position), flush_position));
         require_current_history();
-        require_published(std::min<uint64_t>(pg_ntoh64(position), flush_position));
       });
-      published_position = pg_ntoh64(position) + 1;
+      replicated_position = pg_ntoh64(position) + 1;
     }
   }
   socket_methods->putmessage_noblock(type, body, byte_count);
@@ -175,23 +179,15 @@ void put_stream_message(char type, const char* body, size_t byte_count) {
 // A subscription's worker confirms to the publisher what it has committed, and at its start all
 // that its replication origin shows. The publisher never sends those changes again.
 void prepare_subscription_commit() {
-  if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH)
+  if (is_standby_configured() && synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH)
     SetConfigOption("synchronous_commit", "on", PGC_USERSET, PGC_S_SESSION);
   static bool has_checked_origin = false;
   if (has_checked_origin || replorigin_session_origin == InvalidRepOriginId) return;
   call_cpp([] {
     require_current_history();
-    const uint64_t position = insert_empty_wal_record();
-    call_postgres([&] { XLogFlush(position); });
-    require_published(position);
+    store_earlier_commits();
   });
   has_checked_origin = true;
-}
-
-// A WAL sender calls this right after it has read its standby's replies.
-int flush_stream() {
-  if (am_walsender) report_stream_progress();
-  return socket_methods->flush_if_writable();
 }
 
 }  // namespace
@@ -200,7 +196,6 @@ void install_result_gate() {
   static PQcommMethods gated_methods = *PqCommMethods;
   gated_methods.putmessage = put_message;
   gated_methods.putmessage_noblock = put_stream_message;
-  gated_methods.flush_if_writable = flush_stream;
   socket_methods = std::exchange(PqCommMethods, &gated_methods);
 }
 
@@ -246,12 +241,14 @@ void request_utility_confirmation(PlannedStmt* plan) {
   });
 }
 
-// No error may follow a commit, so the wait precedes it. The publication of a commit record
-// is a confirmation by itself.
+// No error may follow a commit, so the wait precedes it. A commit record that the standby must
+// flush is a confirmation by itself, but distributed rows would stay locked while a lost standby is
+// awaited.
 void await_confirmation_before_commit() {
   if (IsLogicalWorker()) prepare_subscription_commit();
   if (pending_round_number &&
-      !(is_commit_synchronous() && get_history_state() == HistoryState::kConfirmed)) {
+      !(is_standby_required() && is_commit_synchronous() && !has_distributed_writes() &&
+        get_history_state() == HistoryState::kConfirmed)) {
     call_cpp(confirm_pending_round);
   }
 }

@@ -9,7 +9,6 @@ namespace mpp {
 
 struct SharedStatus {
   PartnerStatus own_status;
-  // Whether the register has a position that this server lacks.
   bool has_lost_election = false;
   // The election record with which the partner last reported that it can be promoted, or 0.
   uint64_t partner_election_id = 0;

@@ -2,17 +2,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "coordinator/cluster/shared/register_state.h"
-#include "coordinator/failover/client_redirection.h"
-#include "coordinator/failover/read_confirmation.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/failover/shared_status.h"
+#include "coordinator/failover/voters.h"
 #include "datanode/worker.h"
 
 #include "coordinator/cluster/session/view_rows.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
-#include "access/xlog.h"
 #include "utils/builtins.h"
 }
 
@@ -21,11 +19,12 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{10};
 
-// For a coordinator. Returns whether the standby knows that it is attached.
+// For a coordinator. Returns whether the standby has a record with the current voters.
 bool is_standby_promotable(const SharedStatus& status) {
   const CoordinatorState& state = status.own_status.state;
   return state.role == CoordinatorRole::kPrimary && !state.records.empty() &&
-         state.records.back().id == status.partner_election_id;
+         state.records.back().id == status.partner_election_id &&
+         state.records.back().voters == list_voters();
 }
 
 // Returns whether the partner continues without this server.
@@ -76,25 +75,13 @@ bool is_command_complete(OperatorCommand command, const SharedStatus& status) {
 
 const char* run_command(OperatorCommand command, std::chrono::seconds timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  // A coordinator without a standby may have been replaced too.
-  uint64_t round_number = 0;
-  const auto is_confirmed = [&] {
-    if (round_number == 0) round_number = request_confirmation();
-    return command != OperatorCommand::kContinueAlone || !get_register_state().has_streamed ||
-           is_round_confirmed(round_number);
-  };
-  absl::Cleanup withdraw_command = [] { submit_command(OperatorCommand::kNone); };
+  const absl::Cleanup withdraw_command = [] { submit_command(OperatorCommand::kNone); };
   for (; std::chrono::steady_clock::now() < deadline; wait_for_event(kPollInterval)) {
     submit_command(command);
     const std::optional<SharedStatus> status = read_shared_status();
-    if (status && is_command_complete(command, *status) && is_confirmed()) return "complete";
-    if (status && (command == OperatorCommand::kForceAlone ? status->has_lost_election
-                                                           : has_lost_attachment(*status)))
+    if (status && is_command_complete(command, *status)) return "complete";
+    if (status && has_lost_attachment(*status) && command != OperatorCommand::kForceAlone) {
       return "lost";
-    // The election needs the replay, which may wait for this very transaction.
-    if (RecoveryInProgress() && is_replay_waiting_for_sessions()) {
-      std::move(withdraw_command).Cancel();
-      return "repeat";
     }
   }
   return "timeout";
@@ -113,7 +100,7 @@ Datum mpp_run_succession_command(PG_FUNCTION_ARGS) {
   const char* name = text_to_cstring(PG_GETARG_TEXT_PP(0));
   const std::chrono::seconds timeout(PG_GETARG_INT32(1));
   if (strcmp(name, "confirm_disk") == 0) {
-    mpp::call_cpp(mpp::force_election);
+    mpp::call_cpp(mpp::force_history_confirmation);
     PG_RETURN_TEXT_P(cstring_to_text("complete"));
   }
   PG_RETURN_TEXT_P(cstring_to_text(

@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/optional_nodes.h"
-#include "coordinator/failover/stored_cluster.h"
+#include "coordinator/failover/replayed_cluster.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -20,8 +20,8 @@ void StandbyFileCheck::run_tick(bool is_disk_current) {
   has_discarded_nodes_ = is_disk_current;
   const XLogRecPtr replay_position = GetXLogReplayRecPtr(nullptr);
   try {
-    const std::optional<StoredCluster> cluster = read_stored_cluster();
-    if (cluster && is_disk_current) discard_required_nodes(cluster->layout_nodes);
+    const std::optional<ReplayedCluster> cluster = ReplayedCluster::read_state();
+    if (cluster && is_disk_current) discard_required_nodes(cluster->get_layout_nodes());
     call_postgres(StartTransactionCommand);
     verify_snapshot_file();
     call_postgres(CommitTransactionCommand);

@@ -9,12 +9,11 @@
 #include <span>
 
 #include "common/restore_marker.h"
-#include "coordinator/cluster/shared/control_state.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/failover/partner_link.h"
 #include "coordinator/failover/wal_fingerprint.h"
 #include "postgres/error_boundary.h"
+#include "postgres/replication_queue.h"
 #include "transaction/failover/coordinator_state.h"
 
 extern "C" {
@@ -89,16 +88,6 @@ void end_stream_and_commit(WalReceiverConn* connection, TimeLineID* next_timelin
   StartTransactionCommand();
 }
 
-void wait_for_election() {
-  if (wait_for_dispatcher([] {
-        return get_register_state().has_won || get_history_state() != HistoryState::kUnconfirmed;
-      }) &&
-      get_history_state() != HistoryState::kOutdated)
-    return;
-  throw Error(sqlstate::kObjectNotInPrerequisiteState,
-              "the coordinator sends its standby no WAL before it has won its election");
-}
-
 // Returns the stream's token, or 0. Throws if the connection must be refused.
 uint64_t check_stream_origin(const Port& port) {
   uint64_t token = 0;
@@ -115,11 +104,7 @@ uint64_t check_stream_origin(const Port& port) {
                 "application_name \"{}\" is reserved for the standby coordinator",
                 state->standby_name);
   }
-  if (has_wal_record(record)) {
-    wait_for_election();
-    get_register_state().has_streamed = true;
-    return token;
-  }
+  if (has_wal_record(record)) return token;
   *diverged_token = token;
   throw_error(sqlstate::kObjectNotInPrerequisiteState,
               "the comparison before streaming shows that the coordinator lacks the standby's WAL "
@@ -196,29 +181,22 @@ uint64_t get_stream_token() { return own_token; }
 
 bool has_standby_diverged(uint64_t token) { return token != 0 && *diverged_token == token; }
 
-void report_stream_progress() {
-  static StreamPositions reported;
-  if (MyWalSnd == nullptr || am_db_walsender) return;
-  const StreamPositions previous =
-      std::exchange(reported, {MyWalSnd->write, MyWalSnd->flush, MyWalSnd->apply});
-  const auto has_waiter = [](int mode) { return !dlist_is_empty(&WalSndCtl->SyncRepQueue[mode]); };
-  if (reported.flush != previous.flush ||
-      (reported.write != previous.write && has_waiter(SYNC_REP_WAIT_WRITE)) ||
-      (reported.apply != previous.apply && has_waiter(SYNC_REP_WAIT_APPLY)))
-    wake_succession_worker();
-}
-
-std::optional<StreamPositions> find_stream_positions(uint64_t token) {
-  std::optional<StreamPositions> positions;
+// A WAL sender with a priority releases the waiting commits itself. It resets the priority at each
+// reload, because no stream has the name in synchronous_standby_names.
+std::optional<uint64_t> select_confirming_stream(uint64_t token) {
+  std::optional<uint64_t> flush_position;
   for (WalSnd& sender : list_wal_senders()) {
-    if (token == 0 || find_stream_token(sender.pid) != token) continue;
     SpinLockAcquire(&sender.mutex);
+    const bool is_selected = token != 0 && find_stream_token(sender.pid) == token;
+    sender.sync_standby_priority = is_selected ? 1 : 0;
     const WalSnd copy = sender;
     SpinLockRelease(&sender.mutex);
-    if (find_stream_token(copy.pid) == token && (!positions || positions->flush < copy.flush))
-      positions = {copy.write, copy.flush, copy.apply};
+    if (!is_selected) continue;
+    // The standby does not repeat the positions that it has reported before the selection.
+    call_postgres([&] { raise_confirmed_positions(copy.write, copy.flush, copy.apply); });
+    flush_position = std::max(flush_position.value_or(0), copy.flush);
   }
-  return positions;
+  return flush_position;
 }
 
 void terminate_other_streams(uint64_t token) {

@@ -6,9 +6,6 @@
 // with an old disk would overwrite commits that only the standby has. The standby therefore names
 // its last record when it connects, and is refused if the coordinator lacks that record.
 //
-// It gets no WAL before the coordinator has won its election. An old disk writes records before it
-// begins its epoch, and a standby with those would seem to have the commits that both lack.
-//
 // A copy of the standby has its name, slot and certificate. The standby therefore also sends a
 // random token, and its stream confirms commits only if the server at the partner's address, which
 // is the one that can be promoted, reports the same token.
@@ -25,20 +22,13 @@ void initialize_stream_gate(void (*on_connection_failure)());
 // Returns the token of this run of the server.
 uint64_t get_stream_token();
 
-// For a WAL sender. Wakes the succession worker if the standby has advanced.
-void report_stream_progress();
-
 // The rest is for the succession worker of a coordinator, and throws PostgresError.
 
 // Returns whether the standby with `token` has been refused for a record that this server lacks.
 bool has_standby_diverged(uint64_t token);
-struct StreamPositions {
-  uint64_t write = 0;
-  uint64_t flush = 0;
-  uint64_t apply = 0;
-};
-// Returns what the standby with `token` has reported, or nullopt if it has no stream.
-std::optional<StreamPositions> find_stream_positions(uint64_t token);
+// Makes the stream with `token` confirm commits, and no other. Returns the position that its
+// standby has flushed, or nullopt if there is no such stream.
+std::optional<uint64_t> select_confirming_stream(uint64_t token);
 // Ends the streams of copies of the standby with `token`, which may hold its replication slot.
 void terminate_other_streams(uint64_t token);
 

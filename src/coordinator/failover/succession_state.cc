@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "common/backup_and_standby.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/failover/shared_status.h"
 #include "coordinator/failover/wal_replication.h"
 #include "postgres/settings.h"
@@ -15,17 +15,16 @@
 extern "C" {
 #include "access/xlog.h"
 #include "replication/syncrep.h"
-#include "replication/walsender.h"
 #include "utils/guc.h"
 }
 
 namespace mpp {
 namespace {
 
-// The constant value of synchronous_standby_names. It is longer than any application_name, so no
-// WAL sender ends a wait.
+// The constant value of synchronous_standby_names. It is longer than any application_name, so only
+// the stream that the worker selects confirms commits.
 constexpr char kStandbyNames[] =
-    "\"the voters and the standby coordinator, which the succession worker of pg_mpp awaits\"";
+    "\"the standby coordinator, whose stream the succession worker of pg_mpp selects\"";
 
 // The value of synchronous_standby_names in the configuration files.
 std::string configured_standby_names;
@@ -33,18 +32,13 @@ std::string configured_standby_names;
 }  // namespace
 
 void initialize_succession_state() {
-  // In single-user mode, no worker would end a wait.
-  if (!IsPostmasterEnvironment) return;
   configured_standby_names = SyncRepStandbyNames;
   SetConfigOption("synchronous_standby_names", kStandbyNames, PGC_POSTMASTER, PGC_S_OVERRIDE);
-  // PostgreSQL would not let a commit wait.
-  if (max_wal_senders == 0) SetConfigOption("max_wal_senders", "1", PGC_POSTMASTER, PGC_S_OVERRIDE);
-  if (!has_partner()) return;
   add_shared_memory(
-      "mpp stored role", [] { return size_t{1}; },
+      "mpp standby requirement", [] { return size_t{1}; },
       [](void* /*memory*/) {
-        get_register_state().is_unelected =
-            read_succession_state(has_standby_signal()).role == CoordinatorRole::kStandby;
+        initialize_standby_requirement(
+            must_commits_wait(read_succession_state(has_standby_signal()).role));
       });
 }
 
@@ -87,6 +81,7 @@ CoordinatorState load_succession_state() {
   return state;
 }
 
+// A standby that is promoted without an election has no stream, and therefore cannot commit.
 bool must_commits_wait(CoordinatorRole role) {
   return role != CoordinatorRole::kAlone && role != CoordinatorRole::kPromoting;
 }

@@ -6,7 +6,8 @@
 
 namespace mpp {
 
-// Called from _PG_init. From then on, only the succession worker ends the waits of commits.
+// Called from _PG_init on a server with a partner. From then on, the stored role decides whether
+// commits wait for the standby.
 void initialize_succession_state();
 // For a server without a partner. Throws Error if its stored state has an attached standby.
 void check_no_standby_is_required();

@@ -1,7 +1,7 @@
 #include "coordinator/server_guards/commit_order.h"
 
 #include "coordinator/catalog/extension.h"
-#include "coordinator/cluster/shared/register_state.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/catalog_rows.h"
 #include "postgres/settings.h"
 
@@ -57,7 +57,7 @@ void acquire_commit_order_lock() {
 }  // namespace
 
 void order_heap_commit() {
-  if (TransactionIdIsValid(GetTopTransactionIdIfAny()) && has_partner() &&
+  if (TransactionIdIsValid(GetTopTransactionIdIfAny()) && is_standby_configured() &&
       may_have_changed_heap_table())
     acquire_commit_order_lock();
 }
@@ -65,7 +65,7 @@ void order_heap_commit() {
 void order_prepared_commit(const Node* statement) {
   if (IsA(statement, TransactionStmt) &&
       reinterpret_cast<const TransactionStmt*>(statement)->kind == TRANS_STMT_COMMIT_PREPARED &&
-      !IsTransactionBlock() && !RecoveryInProgress() && has_partner()) {
+      !IsTransactionBlock() && !RecoveryInProgress() && is_standby_configured()) {
     acquire_commit_order_lock();
   }
 }

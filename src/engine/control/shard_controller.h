@@ -40,6 +40,8 @@ class ShardController {
   // Repeats the failed jobs without further delay. Until the cluster is balanced, jobs then hold
   // back writers for as long as they need.
   void retry_jobs();
+  // Passes the layout through write_layout() and try_publish_layout() again, with a new version.
+  void republish_layout() { editor_.edit_layout(); }
   // For a coordinator that has just won an election, so that the nodes are not still starting.
   void skip_recovery_delay() { monitor_.skip_recovery_delay(); }
 

@@ -6,7 +6,6 @@
 #include "common/serialization.h"
 #include "engine/change_log/log_cache.h"
 #include "engine/node/store_service.h"
-#include "engine/node/voter_service.h"
 #include "engine/protocol.h"
 #include "network/tcp_mesh.h"
 #include "transaction/failover/vote_file.h"
@@ -36,7 +35,6 @@ class NodeEngine final : public Engine {
                                       std::bind_front(&NodeEngine::capture_tables, this),
                                       std::bind_front(&StoreService::buffer_rows, &store_),
                                       std::bind_front(&StoreService::claim_rows, &store_))) {
-    mesh_->set_register_acceptor(std::bind_front(&VoterService::accept_connection, &voter_));
     mesh_->start();
   }
 
@@ -124,7 +122,6 @@ class NodeEngine final : public Engine {
         request != nullptr && request->superuser_password) {
       superuser_password_ = std::make_shared<std::string>(*request->superuser_password);
     }
-    if (std::holds_alternative<StoreCommitPosition>(control.body)) check_register_is_unused();
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
     }
@@ -139,14 +136,6 @@ class NodeEngine final : public Engine {
     store_.handle_coordinator_disconnect();
   }
 
-  // A server of release 0.3 runs beside this node during an upgrade. It knows no register, so it
-  // must neither commit nor be elected once a later one has begun its election.
-  void check_register_is_unused() const {
-    if (!voter_.has_promised()) return;
-    throw Error(sqlstate::kProtocolViolation,
-                "a coordinator of release 0.4.0 or later has used this node");
-  }
-
   [[nodiscard]] std::vector<Voter> list_further_nodes(size_t known_node_count) const {
     std::vector<Voter> nodes;
     for (size_t index = known_node_count; index > 0 && index < configured_nodes_.size(); ++index)
@@ -155,7 +144,6 @@ class NodeEngine final : public Engine {
   }
 
   [[nodiscard]] std::string answer_candidate(std::string_view request) {
-    check_register_is_unused();
     const auto vote_request = deserialize<VoteRequest>(request);
     const auto [incarnation, vote_number, epoch, versions, was_activated] = store_.get_node_state();
     const CommitProgress progress{epoch.position, epoch.commit_position};
@@ -175,7 +163,6 @@ class NodeEngine final : public Engine {
   std::atomic<std::shared_ptr<std::string>> superuser_password_;
   std::unique_ptr<TcpMesh> mesh_;
   StoreService store_;
-  VoterService voter_{[this] { return store_.get_node_state(); }};
   LogCache log_cache_;
   std::unique_ptr<QueryManager> queries_;
 };

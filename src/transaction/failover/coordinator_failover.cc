@@ -17,13 +17,10 @@ int CoordinatorFailoverDelays::get_short_promotion_tick_count() const {
                   std::max((promotion_tick_count + 3) / 4, detachment_tick_count * 3 / 2));
 }
 
+// Votes are counted and acted on in one tick, so no record is written or confirmed in between.
 void CoordinatorFailover::run_tick(const CoordinatorFailoverObservation& observation,
                                    CoordinatorFailoverDelays delays) {
   const CoordinatorState previous_state = state_;
-  unconfirmed_tick_count_ = observation.is_confirmed ? 0 : unconfirmed_tick_count_ + 1;
-  election_request_ = observation.command == OperatorCommand::kForceAlone
-                          ? ElectionRequest::kForced
-                          : ElectionRequest::kIfVacant;
   switch (state_.role) {
     case CoordinatorRole::kAlone:
       run_alone(observation);
@@ -44,13 +41,13 @@ void CoordinatorFailover::run_tick(const CoordinatorFailoverObservation& observa
   if (state_ != previous_state) environment_.store_state(state_);
 }
 
-PartnerStatus CoordinatorFailover::get_status() const {
-  return {state_, state_.role == CoordinatorRole::kStandby &&
-                      election_request_ > ElectionRequest::kObserve};
-}
-
 void CoordinatorFailover::run_alone(const CoordinatorFailoverObservation& observation) {
-  state_.records.clear();
+  // After a forced decision, the missing votes are still collected, so that the former partner
+  // cannot win them later. A promoted server has no standby name until it attaches one.
+  const Candidate self =
+      state_.standby_name.empty() ? Candidate::kStandby : Candidate::kCoordinator;
+  if (count_all_votes(self, true) != ElectionResult::kUndecided) state_.records.clear();
+
   const std::optional<PartnerStatus>& partner = observation.partner;
   if (observation.command >= OperatorCommand::kContinueAlone) {
     state_.is_attachment_enabled = false;
@@ -58,6 +55,7 @@ void CoordinatorFailover::run_alone(const CoordinatorFailoverObservation& observ
              partner->state.role == CoordinatorRole::kStandby) {
     state_.standby_name = partner->state.own_name;
     state_.is_attachment_enabled = true;
+    state_.records.clear();
   }
   if (state_.is_attachment_enabled && is_own_standby(partner) && observation.is_replica_current) {
     state_.role = CoordinatorRole::kAttaching;
@@ -71,10 +69,11 @@ void CoordinatorFailover::run_attaching(const CoordinatorFailoverObservation& ob
   const bool has_timed_out =
       delay_tick_count > 0 && std::max(silent_tick_count_, stalled_tick_count_) >= delay_tick_count;
   if (has_timed_out || observation.command >= OperatorCommand::kContinueAlone) {
+    // The standby has no record with which it could be promoted, so this needs no election.
     state_.role = CoordinatorRole::kAlone;
-  } else if (observation.has_standby_all_commits) {
+  } else if (environment_.has_standby_all_commits()) {
     state_.role = CoordinatorRole::kPrimary;
-    state_.records = {{environment_.generate_election_id(), observation.voters}};
+    append_record(observation);
   }
 }
 
@@ -86,27 +85,18 @@ void CoordinatorFailover::run_primary(const CoordinatorFailoverObservation& obse
                     partner->state.role != CoordinatorRole::kStandby &&
                     partner->history_state != HistoryState::kOutdated;
   count_unhealthy_ticks(is_own_standby(partner), observation.is_replication_stalled);
-  // A silent standby may have replaced this server, which voters with old disks would not tell.
-  if (!is_own_standby(partner) && !is_step_due(observation, delay_tick_count))
-    election_request_ = ElectionRequest::kIfCurrent;
-  // A detachment is always safe, because a standby that lacks a position cannot win. Without the
-  // voters, it would only give up a standby that may reach them.
-  if (is_step_due(observation, delay_tick_count) &&
-      (observation.is_confirmed || observation.command == OperatorCommand::kForceAlone)) {
+  if (!is_election_due(observation, delay_tick_count)) {
+    abandon_election();
+    if (partner && is_own_standby(partner) && !observation.is_standby_suspect)
+      renew_records(observation, *partner);
+  } else if (run_election(Candidate::kCoordinator, observation)) {
     state_.role = CoordinatorRole::kAlone;
     state_.is_attachment_enabled = observation.command < OperatorCommand::kContinueAlone;
-    state_.records.clear();
-  } else if (observation.is_confirmed &&
-             (state_.records.size() != 1 || state_.records[0].voters != observation.voters)) {
-    state_.records = {{environment_.generate_election_id(), observation.voters}};
   }
 }
 
 void CoordinatorFailover::count_failed_ticks(const CoordinatorFailoverObservation& observation) {
-  if (observation.partner) {
-    is_partner_disk_hanging_ = observation.partner->is_disk_hanging;
-    is_partner_degraded_ = !observation.partner->lost_majority.empty();
-  }
+  if (observation.partner) is_partner_disk_hanging_ = observation.partner->is_disk_hanging;
   const bool has_failed =
       has_heard_partner_ && (is_partner_disk_hanging_ || observation.is_partner_port_closed);
   failed_tick_count_ = has_failed ? failed_tick_count_ + 1 : 0;
@@ -122,6 +112,8 @@ void CoordinatorFailover::run_standby(const CoordinatorFailoverObservation& obse
                                   partner->history_state != HistoryState::kOutdated;
   count_unhealthy_ticks(is_own_coordinator, observation.is_partner_isolated);
   if (observation.is_partner_shut_down) has_heard_partner_ = false;
+  // The WAL that an old disk has written since its start would hide the commits that both lack.
+  if (observation.has_followed_old_disk) state_.records.clear();
   // The state of an old disk must not replace the record with which this server can take over.
   if (partner && is_own_coordinator && partner->history_state == HistoryState::kConfirmed) {
     state_.records.clear();
@@ -132,32 +124,29 @@ void CoordinatorFailover::run_standby(const CoordinatorFailoverObservation& obse
   count_failed_ticks(observation);
   const bool has_partner_failed = delays.promotion_tick_count > 0 && has_enough_voters() &&
                                   failed_tick_count_ >= delays.get_short_promotion_tick_count();
-  if (observation.has_won) {
+  if (!has_partner_failed && !is_election_due(observation, delays.promotion_tick_count)) {
+    abandon_election();
+  } else if (run_election(Candidate::kStandby, observation)) {
     state_.role = CoordinatorRole::kPromoting;
-    state_.records.clear();
-  } else if (observation.command == OperatorCommand::kForceAlone) {
-    election_request_ = ElectionRequest::kForced;
-  } else if (!state_.records.empty() &&
-             (has_partner_failed || is_step_due(observation, delays.promotion_tick_count))) {
-    election_request_ = ElectionRequest::kAtOnce;
-  } else if (is_partner_probably_lost(delays.promotion_tick_count)) {
-    election_request_ = ElectionRequest::kIfVacant;
-  } else {
-    election_request_ = is_partner_degraded_ ? ElectionRequest::kObserve : ElectionRequest::kNone;
   }
-  election_tick_count_ =
-      election_request_ > ElectionRequest::kObserve ? election_tick_count_ + 1 : 0;
 }
 
-// The election then begins only if the voters do not hear the coordinator either, so a cut between
-// the two servers promotes nobody.
-bool CoordinatorFailover::is_partner_probably_lost(int promotion_tick_count) const {
-  constexpr int kSilenceDivisor = 3;
-  constexpr int kClosedPortDivisor = 12;
-  return promotion_tick_count > 0 && has_enough_voters() && has_heard_partner_ &&
-         (silent_tick_count_ * kSilenceDivisor >= promotion_tick_count ||
-          (!is_partner_disk_hanging_ &&
-           failed_tick_count_ * kClosedPortDivisor >= promotion_tick_count));
+void CoordinatorFailover::renew_records(const CoordinatorFailoverObservation& observation,
+                                        const PartnerStatus& standby) {
+  std::vector<ElectionRecord>& records = state_.records;
+  if (records.empty()) return append_record(observation);
+  if (standby.state.records.empty() || standby.state.records[0].id != records.back().id) return;
+  records.erase(records.begin(), records.end() - 1);
+  // The votes of an abandoned election could block the next one. A restart may hide such votes.
+  const bool may_have_votes = records[0].id == contested_election_id_ ||
+                              records[0].id == standby.contested_election_id ||
+                              recorded_connection_count_ != observation.connection_count;
+  if (may_have_votes || records[0].voters != observation.voters) append_record(observation);
+}
+
+void CoordinatorFailover::append_record(const CoordinatorFailoverObservation& observation) {
+  state_.records.push_back({environment_.generate_election_id(), observation.voters});
+  recorded_connection_count_ = observation.connection_count;
 }
 
 bool CoordinatorFailover::is_own_standby(const std::optional<PartnerStatus>& partner) const {
@@ -173,13 +162,14 @@ void CoordinatorFailover::count_unhealthy_ticks(bool has_partner_answered,
 }
 
 bool CoordinatorFailover::has_enough_voters() const {
-  return !state_.records.empty() && state_.records.back().voters.size() >= kMinAutomaticVoterCount;
+  return std::ranges::all_of(state_.records, [](const ElectionRecord& record) {
+    return record.voters.size() >= kMinAutomaticVoterCount;
+  });
 }
 
 bool CoordinatorFailover::may_be_superseded(CoordinatorFailoverDelays delays) const {
   return state_.role == CoordinatorRole::kPrimary && has_enough_voters() &&
-         delays.promotion_tick_count > 0 &&
-         std::min(silent_tick_count_, unconfirmed_tick_count_) >= delays.promotion_tick_count;
+         delays.promotion_tick_count > 0 && silent_tick_count_ >= delays.promotion_tick_count;
 }
 
 std::string_view CoordinatorFailover::describe_blocked_promotion(
@@ -189,17 +179,19 @@ std::string_view CoordinatorFailover::describe_blocked_promotion(
           kMinReportedTickCount)
     return {};
   if (state_.records.empty()) return "it is not attached, and may lack commits";
+  if (has_lost_election_) return "the data nodes have voted for its coordinator";
   if (election_tick_count_ >= kMinReportedTickCount)
-    return "too few data nodes answer as voters, or it lacks commits";
+    return "too few data nodes have voted for it; the others are unreachable, have restarted or "
+           "reject its disk";
   if (election_tick_count_ > 0) return {};
-  if (!has_enough_voters()) return "an automatic election needs 3 voters; run mppctl promote";
+  if (!has_enough_voters()) return "an automatic election needs 3 data nodes; run mppctl promote";
   if (delays.promotion_tick_count == 0)
     return "mpp.promotion_delay is 0, its replay is blocked, or it is shutting down";
   return {};
 }
 
-bool CoordinatorFailover::is_step_due(const CoordinatorFailoverObservation& observation,
-                                      int delay_tick_count) const {
+bool CoordinatorFailover::is_election_due(const CoordinatorFailoverObservation& observation,
+                                          int delay_tick_count) const {
   if (observation.command >= OperatorCommand::kContinueAlone) return true;
   // A standby whose recovery was ended by pg_promote() commits nothing until it has won.
   if (state_.role == CoordinatorRole::kStandby && !observation.is_in_recovery) return true;
@@ -209,6 +201,44 @@ bool CoordinatorFailover::is_step_due(const CoordinatorFailoverObservation& obse
   return delay_tick_count > 0 && has_enough_voters() &&
          std::max(silent_tick_count_, stalled_tick_count) >=
              int64_t{delay_tick_count} * (has_heard_partner_ ? 1 : kStartupDelayFactor);
+}
+
+bool CoordinatorFailover::run_election(Candidate candidate,
+                                       const CoordinatorFailoverObservation& observation) {
+  if (!state_.records.empty()) running_election_id_ = state_.records.back().id;
+  ++election_tick_count_;
+  // The other half of the voters may have stored a commit that an old disk lacks. The operator's
+  // detachment with two voters is exempt: it supersedes no server, and does not confirm the disk.
+  const bool may_win_tie = observation.is_disk_confirmed ||
+                           (candidate == Candidate::kCoordinator && !has_enough_voters());
+  const ElectionResult result = count_all_votes(candidate, may_win_tie);
+  const bool is_forced = observation.command == OperatorCommand::kForceAlone;
+  has_lost_election_ = result == ElectionResult::kLost && !is_forced;
+  // The partner may have won these voters before their rollback, and committed with other nodes
+  // since this disk was confirmed. An unconfirmed disk is checked before it serves.
+  const bool has_won =
+      result == ElectionResult::kWon ||
+      (result == ElectionResult::kWonAfterRestarts &&
+       (!observation.is_disk_confirmed || environment_.poll_node_acceptance(candidate)));
+  if (has_won) state_.records.clear();
+  return has_won || is_forced;
+}
+
+void CoordinatorFailover::abandon_election() {
+  has_lost_election_ = false;
+  election_tick_count_ = 0;
+  if (running_election_id_ != 0) contested_election_id_ = std::exchange(running_election_id_, 0);
+}
+
+// The standby may have either of the coordinator's records, so the coordinator must win both.
+ElectionResult CoordinatorFailover::count_all_votes(Candidate candidate, bool may_win_tie) {
+  ElectionResult result =
+      state_.records.empty() ? ElectionResult::kUndecided : ElectionResult::kWon;
+  for (const ElectionRecord& record : state_.records) {
+    const auto replies = environment_.collect_votes(record, candidate);
+    result = std::min(result, count_votes(record, replies, candidate, may_win_tie));
+  }
+  return result;
 }
 
 }  // namespace mpp

@@ -1,43 +1,10 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
-#include <optional>
-#include <string>
-#include <vector>
+
+#include "transaction/failover/election.h"
 
 namespace mpp {
-
-// The address of a data node's engine.
-struct Voter {
-  std::string host;
-  uint16_t port = 0;
-  // Set only by release 0.3.
-  uint64_t incarnation = 0;
-
-  bool operator==(const Voter&) const = default;
-};
-
-// The coordinator's notice that its standby is attached, and may begin an election.
-struct ElectionRecord {
-  // Random and non-zero.
-  uint64_t id = 0;
-  std::vector<Voter> voters;
-
-  bool operator==(const ElectionRecord&) const = default;
-};
-
-// A point in the coordinator's history.
-struct CommitProgress {
-  static constexpr size_t kFixedFieldCount = 2;
-  uint64_t next_gxid = 0;
-  uint64_t wal_position = 0;
-
-  bool operator==(const CommitProgress&) const = default;
-};
-
-// Whether a server's disk is known not to be an old copy.
-enum class HistoryState : uint8_t { kUnconfirmed, kConfirmed, kOutdated };
 
 enum class CoordinatorRole : uint8_t {
   kAlone,      // A coordinator that commits without a standby.
@@ -56,7 +23,8 @@ struct CoordinatorState {
   std::string standby_name;
   // On a coordinator: whether that standby is attached again when it has caught up.
   bool is_attachment_enabled = false;
-  // One while the standby is attached. Release 0.3 may have stored an earlier one before it.
+  // A standby has at most one. A coordinator has the last that the standby is known to have
+  // stored, if any, followed by at most one unconfirmed record.
   std::vector<ElectionRecord> records;
 
   bool operator==(const CoordinatorState&) const = default;

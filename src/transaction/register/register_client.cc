@@ -189,10 +189,7 @@ RegisterSurvey RegisterClient::survey_peers(const PeerPredicate& is_counted) con
   RegisterSurvey survey{.record = {.voters = options_.initial_voters}};
   for (const auto& [index, peer] : peers_) {
     if (!is_counted(peer)) continue;
-    if (peer.reply->record.is_later_than(survey.record)) {
-      survey.record = peer.reply->record;
-      survey.record_node = index;
-    }
+    if (peer.reply->record.is_later_than(survey.record)) survey.record = peer.reply->record;
     if (!has_wal_position(peer.reply->known_position)) survey.objecting_node = index;
     survey.highest_term = std::max(survey.highest_term, peer.reply->promised_term);
   }

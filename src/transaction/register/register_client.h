@@ -33,8 +33,6 @@ struct RegisterSurvey {
   ElectionQuorum quorum = ElectionQuorum::kNone;
   // The highest record. In an empty register, it has only the initial voters.
   RegisterRecord record;
-  // A node that has reported it.
-  NodeIndex record_node = 0;
   bool has_record_position = false;
   // A node that has learned a position which this server's WAL lacks.
   std::optional<NodeIndex> objecting_node;

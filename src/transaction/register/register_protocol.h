@@ -75,16 +75,6 @@ struct RegisterReply {
   bool is_activated = false;
 };
 
-// What a data node sends.
-struct VoterReply {
-  RegisterReply state;
-  // Whether another server has used its promise recently.
-  bool hears_other_server = false;
-  // Those of the node's disk; 0 if it is empty, and in the replies to an acting coordinator.
-  uint64_t cluster_id = 0;
-  NodeIndex node_index = 0;
-};
-
 // The simulation omits each rule in turn, to show that it would detect the resulting failure.
 enum class RegisterRule : uint8_t {
   kNone,

@@ -21,7 +21,6 @@ class RegisterVoter {
 
   // `connection_id` is not 0, and is never reused.
   RegisterReply handle_request(uint64_t connection_id, const RegisterRequest& request);
-  [[nodiscard]] uint64_t get_promised_term() const { return state_.promised_term; }
 
  private:
   VoterState state_;

@@ -3,8 +3,10 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "common/file_limit.h"
+#include "common/restore_marker.h"
 #include "coordinator/cluster/dispatcher/layout_file.h"
 #include "coordinator/cluster/dispatcher/resolver.h"
 #include "coordinator/cluster/dispatcher/shard_control.h"
@@ -12,13 +14,13 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
+#include "coordinator/cluster/shared/optional_nodes.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
-#include "coordinator/cluster/shared/publication.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/retained_snapshot_list.h"
 #include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/cluster/shared/start_positions.h"
-#include "datanode/worker.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -39,7 +41,7 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kAdmissionPollInterval{10};
-constexpr std::chrono::milliseconds kElectionPollInterval{50};
+constexpr std::chrono::milliseconds kStandbyPollInterval{500};
 constexpr std::chrono::seconds kMemoryTrimInterval{5};
 
 // Not a static object, because exit() must not destroy it while its thread runs.
@@ -59,15 +61,18 @@ void stop_supervisor(int /*exit_code*/, Datum /*argument*/) {
   delete std::exchange(supervisor, nullptr);
 }
 
-// After pg_promote(), this server's higher timeline would displace the coordinator's connections.
-void wait_until_elected() {
-  while (get_register_state().is_unelected) {
+// A data node must not learn of an epoch, or of a commit that recovery has made visible, before the
+// standby has it. A coordinator whose standby has been promoted therefore never gets past this
+// wait.
+void wait_until_epoch_is_replicated() {
+  const uint64_t position = GetFlushRecPtr(nullptr);
+  while (!wait_for_standby(position, kStandbyPollInterval)) {
     if (ShutdownRequestPending) proc_exit(1);
+    check_for_interrupts();
     for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
       get_node_status(index).set_state(NodeState::kConnecting,
-                                       "this standby has not won its election");
+                                       "the coordinator is waiting for its standby");
     }
-    wait_for_event(kElectionPollInterval);
   }
 }
 
@@ -84,7 +89,8 @@ ClusterLayout load_verified_layout() {
   try {
     ClusterLayout layout = load_layout();
     read_retained_snapshots();
-    read_start_positions();
+    read_start_positions(StartKind::kFirstWithoutEpoch);
+    read_start_positions(StartKind::kFirstUnreplicated);
     return layout;
   } catch (const Error& error) {
     for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
@@ -98,24 +104,35 @@ ClusterLayout load_verified_layout() {
 void run_dispatcher() {
   checkpoint_after_promotion();
   call_postgres([] { StartTransactionCommand(); });
+  // load_layout() removes the marker.
+  const bool is_restored = std::filesystem::exists(kRestoredLayoutMarkerName);
   ClusterLayout layout = load_verified_layout();
   ClusterHistory history = begin_epoch();
-  remove_start_positions();
-  get_register_state().is_new_cluster = history.epochs.size() == 1;
+  if (const Epoch& epoch = history.epochs.back(); is_standby_required())
+    store_start_positions(StartKind::kFirstUnreplicated,
+                          {epoch.start_position, epoch.start_wal_position});
+  remove_start_positions(StartKind::kFirstWithoutEpoch);
+  // No data node has followed a new coordinator yet.
+  if (history.epochs.size() == 1) confirm_history();
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
+  const std::set<NodeIndex> quorum_nodes = read_quorum_nodes(layout);
+  const std::set<NodeIndex> witnesses = read_witnesses();
+  const std::set<NodeIndex> running_drained_nodes = read_running_drained_nodes();
   repair_auxiliary_files();
-  const uint64_t start_position = flush_layout(layout);
+  flush_layout(layout, quorum_nodes);
   call_postgres([] { CommitTransactionCommand(); });
-  if (RegisterState& state = get_register_state(); state.epoch_position == 0)
-    state.epoch_position = start_position;
-  wake_succession_worker();
-  wait_until_elected();
-  publish_shard_map(layout);
+  wait_until_epoch_is_replicated();
+  remove_start_positions(StartKind::kFirstUnreplicated);
+  // Format version 1 stored no commit positions on the nodes, so only the standby can tell more.
+  if (layout.is_upgrade_pending && is_standby_required()) allow_half_of_nodes();
+  publish_shard_map(layout, quorum_nodes);
+  publish_witnesses({witnesses.begin(), witnesses.end()}, /*are_active=*/false);
   release_all_exclusive_shard_locks();
   ++get_shared_state().dispatcher_start_count;
   MeshOptions options = load_mesh_options();
   options.coordinator = {history.timeline, history.epochs.back().id};
-  supervisor = new NodeSupervisor(options, std::move(history), layout, start_position,
+  supervisor = new NodeSupervisor(options, std::move(history), is_restored, layout,
+                                  list_optional_nodes(layout, running_drained_nodes),
                                   raise_open_file_limit_and_get_max_session_count(),
                                   [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
@@ -150,6 +167,7 @@ void run_dispatcher() {
       }
     });
   }
+  shard_control.prepare_shutdown();
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "engine/control/shard_allocation.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/error_boundary.h"
@@ -27,17 +26,30 @@ bool has_mirrored_layout = false;
 // By node index.
 using NodeFlags = std::array<bool, kMaxNodeCount>;
 
+NodeFlags make_node_flags(const std::set<NodeIndex>& nodes) {
+  NodeFlags flags{};
+  for (const NodeIndex index : nodes) flags[index] = true;
+  return flags;
+}
+
+std::set<NodeIndex> list_flagged_nodes(const NodeFlags& flags) {
+  std::set<NodeIndex> nodes;
+  for (NodeIndex index = 0; index < kMaxNodeCount; ++index) {
+    if (flags[index]) nodes.insert(index);
+  }
+  return nodes;
+}
+
 // The content of block 0.
 struct Header {
-  static constexpr size_t kFixedFieldCount = 6;
+  static constexpr size_t kFixedFieldCount = 5;
   uint32_t format_version = 0;
   PayloadLocation payload;
-  // Only release 0.3 sets these three. In earlier ones, the bytes after the header are zero.
+  // By node index: the quorum nodes, while they differ from the layout's nodes with replicas.
+  // Otherwise all are false, as in the unused bytes after the header of releases up to 0.2.1.
   NodeFlags is_previous_node{};
   NodeFlags is_witness{};
   NodeFlags is_running_drained{};
-  // Whether the cluster was created with five voters.
-  bool has_voter_limit = false;
 };
 
 Header read_header() {
@@ -50,10 +62,14 @@ uint64_t flush_header(const Header& header) {
   return XactLastRecEnd;
 }
 
-uint64_t write_layout(const ClusterLayout& layout) {
-  Header header = read_header();
-  header.format_version = kLayoutFormatVersion;
-  header.payload = write_payload(kLayoutFileNumber, header.payload, serialize(layout));
+uint64_t write_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes = {}) {
+  const Header previous = read_header();
+  Header header{.format_version = kLayoutFormatVersion,
+                .payload = write_payload(kLayoutFileNumber, previous.payload, serialize(layout)),
+                .is_witness = previous.is_witness,
+                .is_running_drained = previous.is_running_drained};
+  if (quorum_nodes != list_nodes_with_replicas(layout.map))
+    header.is_previous_node = make_node_flags(quorum_nodes);
   return flush_header(header);
 }
 
@@ -103,8 +119,7 @@ ClusterLayout make_first_layout() {
 
 void create_layout() {
   check_layout_is_not_lost();
-  flush_header({.format_version = kLayoutFormatVersion,
-                .has_voter_limit = !is_block_created(kClusterFileNumber, 0)});
+  flush_header({kLayoutFormatVersion});
   write_layout(make_first_layout());
 }
 
@@ -120,7 +135,7 @@ ClusterLayout load_layout() {
   ClusterLayout layout = read_layout();
   // begin_epoch() would take a damaged cluster file for a new one, and replicate that. The number
   // is first stored after an epoch.
-  if (layout.first_vote_number != 0) read_history();
+  if (layout.first_vote_number != 0) read_replayed_history();
   const ClusterVersionRange versions = get_supported_versions();
   check_stored_version("the coordinator's data directory", layout.cluster_version, versions);
   // No server of a release without version `versions.min` can connect to this one.
@@ -134,12 +149,14 @@ ClusterLayout load_layout() {
     apply_edited_nodes(get_configured_nodes(), layout);
     renew_cluster_id();
     write_layout(layout);
+    flush_witnesses({});
+    flush_running_drained_nodes({});
     std::filesystem::remove(kRestoredLayoutMarkerName);
   }
   if (std::string list; std::getline(std::ifstream(kEditedNodesMarkerName), list) &&
                         parse_node_list(list) == get_configured_nodes()) {
     apply_edited_nodes(get_configured_nodes(), layout);
-    write_layout(layout);
+    write_layout(layout, read_quorum_nodes(layout));
     std::filesystem::remove(kEditedNodesMarkerName);
   }
   has_mirrored_layout =
@@ -158,16 +175,38 @@ size_t get_target_copy_count() {
   return std::max<size_t>(get_copy_count(), has_mirrored_layout ? 2 : 1);
 }
 
-uint64_t flush_layout(const ClusterLayout& layout) {
+uint64_t flush_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes) {
   log_all_vote_numbers();
-  const uint64_t position = write_layout(layout);
-  ++get_register_state().layout_count;
-  return position;
+  return write_layout(layout, quorum_nodes);
 }
 
-bool read_voter_limit() {
-  const Header header = read_header();
-  return header.has_voter_limit || std::ranges::count(header.is_witness, true) > 0;
+std::set<NodeIndex> read_quorum_nodes(const ClusterLayout& layout) {
+  const std::set<NodeIndex> previous_nodes = list_flagged_nodes(read_header().is_previous_node);
+  return previous_nodes.empty() ? list_nodes_with_replicas(layout.map) : previous_nodes;
+}
+
+std::set<NodeIndex> read_witnesses() { return list_flagged_nodes(read_header().is_witness); }
+
+uint64_t flush_witnesses(const std::set<NodeIndex>& witnesses) {
+  Header header = read_header();
+  header.is_witness = make_node_flags(witnesses);
+  return flush_header(header);
+}
+
+std::set<NodeIndex> read_running_drained_nodes() {
+  return list_flagged_nodes(read_header().is_running_drained);
+}
+
+void flush_running_drained_nodes(const std::set<NodeIndex>& nodes) {
+  Header header = read_header();
+  header.is_running_drained = make_node_flags(nodes);
+  flush_header(header);
+}
+
+void clear_previous_nodes() {
+  Header header = read_header();
+  if (std::ranges::count(std::exchange(header.is_previous_node, {}), true) > 0)
+    flush_header(header);
 }
 
 }  // namespace mpp

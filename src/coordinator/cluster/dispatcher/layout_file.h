@@ -4,6 +4,7 @@
 // PostgresError.
 
 #include <optional>
+#include <set>
 
 #include "engine/control/cluster_layout.h"
 
@@ -22,10 +23,23 @@ std::optional<ClusterLayout> read_replayed_layout();
 size_t get_target_copy_count();
 
 // Atomically replaces the stored layout, after the vote numbers that have been received so far.
-// Returns the end of its WAL, which is flushed.
-uint64_t flush_layout(const ClusterLayout& layout);
+// `quorum_nodes` is the result of list_quorum_nodes() until the layout has taken effect. Returns
+// the end of its WAL, which is flushed.
+uint64_t flush_layout(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes);
 
-// Returns whether the cluster was created with five voters, or has had witnesses.
-bool read_voter_limit();
+// Returns the quorum nodes that belong to `layout`, which must be the stored one.
+std::set<NodeIndex> read_quorum_nodes(const ClusterLayout& layout);
+
+// Records that the stored layout has taken effect, so that its own nodes are the quorum nodes.
+void clear_previous_nodes();
+
+// Returns the witnesses that a check of this disk must ask.
+std::set<NodeIndex> read_witnesses();
+// Replaces them, and returns the end of the flushed WAL. Precondition: they are not active.
+uint64_t flush_witnesses(const std::set<NodeIndex>& witnesses);
+
+// Returns the drained nodes that were up when a dispatcher last saw them.
+std::set<NodeIndex> read_running_drained_nodes();
+void flush_running_drained_nodes(const std::set<NodeIndex>& nodes);
 
 }  // namespace mpp

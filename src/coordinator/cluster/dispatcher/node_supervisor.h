@@ -1,15 +1,17 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "common/mutex.h"
+#include "coordinator/cluster/dispatcher/added_node_check.h"
 #include "coordinator/cluster/dispatcher/hang_watchdog.h"
 #include "coordinator/cluster/dispatcher/node_prober.h"
 #include "coordinator/cluster/dispatcher/session_router.h"
 #include "coordinator/cluster/shared/cluster_file.h"
-#include "engine/control/cluster_layout.h"
 #include "engine/protocol.h"
+#include "transaction/quorum.h"
 
 namespace mpp {
 
@@ -23,10 +25,11 @@ struct NodeMessage {
 class NodeSupervisor {
  public:
   // `wake_main_thread` is called when a message has arrived or a node has come up.
-  // No node is activated before `start_position` is published.
-  NodeSupervisor(MeshOptions options, ClusterHistory history, const ClusterLayout& layout,
-                 uint64_t start_position, size_t max_session_count,
-                 std::function<void()> wake_main_thread);
+  // `is_restored` is true at the first start of a restored backup. `optional_nodes` is the result
+  // of list_optional_nodes().
+  NodeSupervisor(MeshOptions options, ClusterHistory history, bool is_restored,
+                 const ClusterLayout& layout, std::set<NodeIndex> optional_nodes,
+                 size_t max_session_count, std::function<void()> wake_main_thread);
   // Joins the threads and marks all nodes as down.
   ~NodeSupervisor();
 
@@ -68,9 +71,17 @@ class NodeSupervisor {
     uint64_t handshake_request_id = 0;
     // ActivateNode::min_vote_number of the last activation.
     uint64_t min_vote_number = 0;
-    // Whether the node has presented its current disk to this dispatcher.
+    // Whether the node has presented its own disk, or an empty one, to this dispatcher.
+    bool has_answered = false;
+    // Whether that disk was its current one, as far as this coordinator can tell.
     bool has_accepted_disk = false;
-    // ActivateNode::is_disk_outdated of an activation that waits for the register.
+    // Whether, in addition, an earlier coordinator has checked that disk since the node's start.
+    bool has_accepted_without_restart = false;
+    // When the node presented its own disk or an empty one, on its current connection.
+    std::optional<std::chrono::steady_clock::time_point> answer_time;
+    // Whether no coordinator had then activated it since its start.
+    bool has_restarted = false;
+    // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
     std::optional<bool> deferred_activation;
     // Whether the node's state is kRefused although it has no connection.
     bool is_released = false;
@@ -81,9 +92,23 @@ class NodeSupervisor {
     std::atomic<uint64_t> outdated_disk_id = 0;
   };
 
+  // The requests that were sent to the nodes after an answer of the standby's run `stream_token`.
+  struct StandbyAcceptance {
+    uint64_t stream_token = 0;
+    uint64_t request_id = 0;
+    std::set<NodeIndex> replied_nodes = {};
+  };
+
   void schedule_heartbeat();
+  void request_standby_acceptance();
+  void count_standby_acceptance(NodeIndex node_index);
   void start_handshake(NodeIndex node_index);
+  [[nodiscard]] bool may_activate_node(NodeIndex node_index) const;
   void activate_node(NodeIndex node_index, bool is_disk_outdated);
+  [[nodiscard]] ActivationReplies count_replies(const std::set<NodeIndex>& listed_nodes,
+                                                bool Node::* has_accepted) const;
+  [[nodiscard]] std::set<NodeIndex> list_awaited_nodes() const;
+  void check_confirmation();
   void run_deferred_activations();
   void check_node_state(NodeIndex node_index, const GetNodeStateReply& state);
   void release_node(NodeIndex node_index, const std::string& reason);
@@ -96,11 +121,16 @@ class NodeSupervisor {
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
   const size_t initial_node_count_;
-  const uint64_t start_position_;
+  const std::set<NodeIndex> optional_nodes_;
   const std::function<void()> wake_main_thread_;
+  // The nodes that are up have answered by then.
+  const std::chrono::steady_clock::time_point upgrade_objection_deadline_;
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
   std::vector<Node> nodes_{kMaxNodeCount};
+  std::optional<StandbyAcceptance> standby_acceptance_;
+  // Empty once the history is confirmed or rejected.
+  std::optional<AddedNodeCheck> added_node_check_;
   Mutex mutex_;
   std::vector<NodeMessage> messages_ ABSL_GUARDED_BY(mutex_);
   TcpMesh mesh_;

@@ -7,7 +7,7 @@
 #include "coordinator/cluster/shared/commit_pause.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
-#include "coordinator/cluster/shared/publication.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 #include "postgres/superuser.h"
@@ -134,9 +134,9 @@ void Resolver::settle_transactions(NodeIndex node_index,
   // A commit that was visible has been flushed, but the standby may lack it: the server may have
   // restarted, or the session may have been terminated.
   if (std::ranges::any_of(settlement.outcomes, &TransactionOutcome::is_committed) &&
-      !try_publish_in_dispatcher(GetFlushRecPtr(nullptr))) {
+      !try_replicate_in_dispatcher(GetFlushRecPtr(nullptr))) {
     std::erase_if(settlement.outcomes, [](const TransactionOutcome& outcome) {
-      return outcome.is_committed && !is_commit_known_published(outcome.gxid);
+      return outcome.is_committed && !is_commit_known_replicated(outcome.gxid);
     });
   }
   if (settlement.outcomes.empty()) return;

@@ -8,13 +8,13 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/optional_nodes.h"
-#include "coordinator/cluster/shared/publication.h"
 #include "coordinator/cluster/shared/read_routing.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/cluster/shared/version_negotiation.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
+#include "transaction/quorum.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -43,9 +43,13 @@ ShardControl::ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layo
       nodes_(layout.nodes),
       controller_(*this, layout, make_options(nodes_)) {
   if (get_control_state().is_newly_promoted.exchange(false)) controller_.skip_recovery_delay();
+  // The previous dispatcher has stopped before its change of the set of nodes took effect.
+  if (list_quorum_nodes() != list_nodes_with_replicas()) controller_.republish_layout();
 }
 
 bool ShardControl::handle_message(const NodeMessage& message) {
+  if (position_request_ && position_request_->handle_message(message)) return has_event_ = true;
+  if (witnesses_.handle_message(message)) return true;
   const bool is_handled = std::visit(
       [&]<typename Body>(const Body& body) {
         if constexpr (std::is_constructible_v<ReplicaReply, std::in_place_type_t<Body>, Body>) {
@@ -72,9 +76,11 @@ std::chrono::milliseconds ShardControl::run_due_work() {
 
   apply_session_requests();
   update_quorum();
+  witnesses_.run_step();
   update_cluster_version();
   controller_.run_step(controller_time_);
   update_nodes();
+  drained_nodes_.run_step();
   if (has_request || last_step_time_ >= next_summary_time_) {
     next_summary_time_ = last_step_time_ + kStepInterval;
     state.summary.write_value(controller_.make_summary());
@@ -204,23 +210,41 @@ uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
   return request_id;
 }
 
+// The nodes build and drop replicas on the word of a layout, so an older disk of the coordinator
+// must be detected. That disk asks the nodes of its own map, which are the previous set.
+bool ShardControl::try_store_layout_position() {
+  const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
+  if (!position_request_) position_request_.emplace(supervisor_, layout_position_);
+  const size_t up_count = position_request_->send_to_nodes(listed_nodes);
+  const std::set<NodeIndex>& stored_nodes = position_request_->get_stored_nodes();
+  // A node with an invalid disk confirms no start, and is activated only after its removal.
+  const size_t invalid_count = std::ranges::count_if(listed_nodes, [&](NodeIndex index) {
+    return supervisor_.get_outdated_disk_id(index) != 0 && !stored_nodes.contains(index);
+  });
+  return has_node_set_change_quorum(stored_nodes.size(), invalid_count, listed_nodes.size()) ||
+         (get_control_state().is_minority_accepted && stored_nodes.size() >= up_count);
+}
+
 void ShardControl::write_layout(const ClusterLayout& layout) {
+  position_request_.reset();
   hit_fault_point("shard_map_before_flush");
   call_postgres([] { StartTransactionCommand(); });
   // A backup takes the nodes' snapshots in its pause, and needs the map that belongs to them.
-  layout_position_ = exclude_commit_pause(true) ? flush_layout(layout) : 0;
+  layout_position_ = exclude_commit_pause(true) ? flush_layout(layout, list_quorum_nodes()) : 0;
   call_postgres([] { CommitTransactionCommand(); });
   hit_fault_point("shard_map_after_flush");
 }
 
 bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
   if (layout_position_ == 0) write_layout(layout);
-  if (layout_position_ == 0 || !try_publish_in_dispatcher(layout_position_)) return false;
-  // mppctl stops a removed node, so the voters must have changed before.
-  if (const VoterSet voters = get_register_state().voter_status.read_value().voters;
-      !voters.empty() && voters.back() >= layout.nodes.size())
+  if (layout_position_ == 0 || !try_replicate_in_dispatcher(layout_position_) ||
+      !try_store_layout_position())
     return false;
-  publish_shard_map(layout);
+  call_postgres([] { StartTransactionCommand(); });
+  publish_shard_map(layout, list_nodes_with_replicas(layout.map));
+  // A commit that the previous nodes have acknowledged precedes this record.
+  clear_previous_nodes();
+  call_postgres([] { CommitTransactionCommand(); });
   if (nodes_ != layout.nodes) {
     discard_required_nodes(std::exchange(nodes_, layout.nodes));
     supervisor_.update_endpoints();

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "coordinator/cluster/dispatcher/node_supervisor.h"
+#include "coordinator/cluster/dispatcher/drained_node_record.h"
+#include "coordinator/cluster/dispatcher/witness_control.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "engine/control/shard_controller.h"
 
@@ -17,6 +18,8 @@ class ShardControl final : private ControlEnvironment {
   bool handle_message(const NodeMessage& message);
   // Does the work that is due, and returns the time until more is. Throws Error or PostgresError.
   std::chrono::milliseconds run_due_work();
+  // Call it when the server shuts down in order. Throws Error or PostgresError.
+  void prepare_shutdown() { drained_nodes_.clear_nodes(); }
 
  private:
   NodeConnection get_connection(NodeIndex node_index) override;
@@ -33,6 +36,7 @@ class ShardControl final : private ControlEnvironment {
   void apply_session_requests();
   void report_missing_votes();
   void update_quorum();
+  bool try_store_layout_position();
   void update_nodes();
   void update_cluster_version();
 
@@ -45,6 +49,9 @@ class ShardControl final : private ControlEnvironment {
   std::vector<std::pair<uint32_t, ReplicaId>> announcements_{kMaxNodeCount};
   // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
   uint64_t layout_position_ = 0;
+  std::optional<PositionRequest> position_request_;
+  WitnessControl witnesses_{supervisor_};
+  DrainedNodeRecord drained_nodes_;
   bool lacks_quorum_ = false;
   // When the current series of removal requests began, and the latest of them.
   ControlTime first_removal_request_time_{};

@@ -1,6 +1,7 @@
 // Two-phase commit of the current transaction.
 
 #include "common/fault_point.h"
+#include "coordinator/cluster/session/commit_position.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/session/transaction.h"
@@ -8,10 +9,9 @@
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/commit_pause.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
-#include "coordinator/cluster/shared/publication.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -27,8 +27,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The commit record is the decision. PostgreSQL flushes it only if it is forced to, and waits for
-// its publication only if the transaction has another record and synchronous_commit says so.
+// The commit record is the decision. PostgreSQL flushes it only if it is forced to, and waits for a
+// synchronous standby only if the transaction has another record and synchronous_commit says so.
 void require_durable_commit_record() {
   if (XactLastRecEnd == InvalidXLogRecPtr) insert_empty_wal_record();
   call_postgres([] {
@@ -85,9 +85,30 @@ void run_phase_two(Gxid gxid, std::vector<NodeIndex> participants, bool is_commi
 bool is_in_commit_callback = false;
 bool has_committed_temporary_schema = false;
 
+// A commit whose position the nodes have yet to store.
+struct UnstoredCommit {
+  uint64_t position = 0;
+  std::vector<NodeIndex> participants;
+};
+
+std::optional<UnstoredCommit> unstored_commit;
+
+// The commit is already visible, so its locks would protect nothing during a wait for lost nodes.
+void store_commit_after_lock_release(ResourceReleasePhase phase, bool /*is_commit*/,
+                                     bool /*is_top_level*/, void* /*argument*/) {
+  if (phase != RESOURCE_RELEASE_AFTER_LOCKS || !unstored_commit) return;
+  // An owner that is being released accepts no wait event set.
+  ResourceOwner owner = std::exchange(CurrentResourceOwner, nullptr);
+  is_in_commit_callback = true;
+  store_commit_position(unstored_commit->position, unstored_commit->participants);
+  is_in_commit_callback = false;
+  unstored_commit.reset();
+  CurrentResourceOwner = owner;
+}
+
 // If the postmaster dies, a wait in a commit callback exits the process. PostgreSQL's exit
 // handlers would then try to abort the committed transaction, which is a PANIC, and would release
-// its locks although the commit may be unpublished. The exit handler ends the process before
+// its locks although the standby may lack the commit. The exit handler ends the process before
 // those run.
 void install_exit_handler() {
   before_shmem_exit(
@@ -99,7 +120,10 @@ void install_exit_handler() {
 
 void install_commit_callbacks() {
   static bool is_installed = false;
-  if (!std::exchange(is_installed, true)) install_exit_handler();
+  if (!std::exchange(is_installed, true)) {
+    RegisterResourceReleaseCallback(store_commit_after_lock_release, nullptr);
+    install_exit_handler();
+  }
   // The commit of the temporary schema has added another handler that aborts. The newest runs
   // first.
   static bool is_reinstalled = false;
@@ -120,7 +144,8 @@ void refuse_prepare_transaction() {
   flush_writes();
   if (transaction_state.participants.empty()) {
     require_commit_quorum();
-    return begin_commit_publication();
+    transaction_state.is_preparing = true;
+    return begin_commit_replication();
   }
   throw Error(sqlstate::kFeatureNotSupported,
               "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
@@ -134,36 +159,34 @@ void prepare_commit() {
   run_phase_one();
   if (transaction_state.needs_durable_commit) require_durable_commit_record();
   if (!is_commit_synchronous()) return;
-  if (proc_exit_inprogress) {
-    // No signal would end PostgreSQL's wait in a shutdown, so only the commit callback waits.
-    call_postgres([] {
-      set_config_option("synchronous_commit", "local", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_LOCAL,
-                        true, 0, false);
-    });
-    if (transaction_state.participants.empty()) return;
-  }
   require_commit_quorum();
   transaction_state.is_synchronous = true;
 }
 
 void prepare_commit_decision() {
-  if (transaction_state.is_synchronous) begin_commit_publication();
+  if (transaction_state.is_synchronous) begin_commit_replication();
 }
 
 void prepare_two_phase_decision() {
   if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH) return;
   require_commit_quorum();
   transaction_state.is_synchronous = true;
-  begin_commit_publication();
+  begin_commit_replication();
 }
 
 void end_transaction(bool is_committed) noexcept {
   is_in_commit_callback = is_committed;
   if (is_committed && OidIsValid(MyProc->tempNamespaceId)) has_committed_temporary_schema = true;
   TransactionState finished = std::exchange(transaction_state, {});
-  const bool is_published = finish_commit_publication(is_committed);
-  if (is_published) run_phase_two(finished.context.gxid, finished.participants, is_committed);
+  const bool is_replicated = finish_commit_replication(is_committed);
+  if (is_replicated) run_phase_two(finished.context.gxid, finished.participants, is_committed);
   release_shard_locks();
+  if (is_committed && finished.is_synchronous) {
+    unstored_commit = {XactLastCommitEnd, std::move(finished.participants)};
+  } else if (finished.is_preparing) {
+    // PostgreSQL keeps only the start of that record.
+    store_commit_position(ProcLastRecPtr + 1, {});
+  }
   is_in_commit_callback = false;
 }
 

@@ -6,7 +6,7 @@
 #include "coordinator/cluster/session/transaction_state.h"
 #include "coordinator/cluster/session/transaction_wait.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
-#include "coordinator/cluster/shared/publication.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -29,8 +29,8 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   if (outcome == Outcome::kUnknown) {
     throw_error(sqlstate::kDataCorrupted, "pg_xact has no status for transaction {}", gxid);
   }
-  if (outcome == Outcome::kCommitted && !is_commit_known_published(gxid))
-    require_published(GetFlushRecPtr(nullptr));
+  if (outcome == Outcome::kCommitted && !is_commit_known_replicated(gxid))
+    require_replicated(GetFlushRecPtr(nullptr));
   notify_nodes({&node_index, 1}, SettleTransactions{{{gxid, outcome == Outcome::kCommitted}}});
   return true;
 }

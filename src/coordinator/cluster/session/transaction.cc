@@ -8,11 +8,10 @@
 #include "coordinator/cluster/session/transaction_state.h"
 #include "coordinator/cluster/session/transaction_wait.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/cluster/shared/publication.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/session_state/transaction_local.h"
 #include "postgres/error_boundary.h"
 
@@ -54,7 +53,7 @@ TransactionContext make_context(Snapshot snapshot, CommandId command_id,
                 {}, "Connect to the coordinator, for example with target_session_attrs=primary.");
   }
   if (const uint64_t position = get_shared_state().early_visible_commit_position; position != 0) {
-    require_published(position);
+    require_replicated(position);
   }
   const std::vector<TransactionId> snapshot_ids = list_snapshot_ids(snapshot);
   ensure_snapshot_is_registered(snapshot_ids);
@@ -72,7 +71,6 @@ void prepare_write() {
                 "distributed tables cannot be changed after the nodes have voted on the commit");
   }
   if (transaction_state.context.gxid != kInvalidGxid) return;
-  require_responsive_standby();
   transaction_state.context.gxid = assign_unique_gxid();
   hit_fault_point("write_after_gxid");
 }
@@ -174,6 +172,8 @@ ShardRoute register_written_shard(ShardId shard_id) {
   transaction_state.written_shards.emplace(shard_id, shard);
   return make_route(shard_id, shard.leader);
 }
+
+bool has_distributed_writes() { return transaction_state.context.gxid != kInvalidGxid; }
 
 void note_shared_table_use() { transaction_state.has_used_shared_table = true; }
 

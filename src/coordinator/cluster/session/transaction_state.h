@@ -25,8 +25,9 @@ struct TransactionState {
   bool has_used_shared_table = false;
   bool has_voted = false;
   bool needs_durable_commit = false;
-  // Whether the transaction ends with a record that must be published.
+  // Whether the transaction ends with a record that is flushed, also on a required standby.
   bool is_synchronous = false;
+  bool is_preparing = false;
 };
 
 // end_transaction() resets it.

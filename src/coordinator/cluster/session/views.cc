@@ -8,7 +8,6 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "datanode/datanode.h"
@@ -88,12 +87,12 @@ void write_live_snapshots(RowWriter write_row) {
   }
 }
 
-void write_voters(RowWriter write_row) {
-  const VoterStatus status = get_register_state().voter_status.read_value();
-  for (const NodeIndex index : status.voters) {
-    if (index >= get_node_count()) continue;
-    write_row({make_node_name(index),
-               BoolGetDatum(std::ranges::binary_search(status.admitted_voters, index))});
+void write_witnesses(RowWriter write_row) {
+  if (get_control_state().published_map.get_version() == 0) return;
+  const Witnesses witnesses = get_witnesses();
+  for (const NodeIndex index : witnesses.nodes) {
+    if (index < get_node_count())
+      write_row({make_node_name(index), BoolGetDatum(witnesses.are_active)});
   }
 }
 
@@ -126,8 +125,8 @@ Datum mpp_get_retained_bytes(PG_FUNCTION_ARGS) {
   return UInt64GetDatum(mpp::call_cpp([&] { return mpp::measure_snapshot_argument(fcinfo); }));
 }
 
-PG_FUNCTION_INFO_V1(mpp_get_voters);
-Datum mpp_get_voters(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_voters); }
+PG_FUNCTION_INFO_V1(mpp_get_witnesses);
+Datum mpp_get_witnesses(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_witnesses); }
 
 PG_FUNCTION_INFO_V1(mpp_get_live_snapshots);
 Datum mpp_get_live_snapshots(PG_FUNCTION_ARGS) {

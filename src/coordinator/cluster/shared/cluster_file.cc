@@ -6,7 +6,6 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/logged_file.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/start_positions.h"
 #include "postgres/error_boundary.h"
@@ -93,14 +92,15 @@ std::vector<Epoch> append_epoch(Epoch new_epoch, std::optional<CommitProgress> f
 // could thus cover the position of a commit record that this disk lacks.
 uint64_t get_previous_epoch_end() {
   const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
-  return replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
+  const bool is_first_start = get_shared_state().dispatcher_start_count == 0;
+  return is_first_start && replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
 }
 
 // Returns the next transaction id that the previous epoch left on this disk. It excludes the ids
 // that gxid_block.h skips after a recovery, which could cover transactions that this disk lacks.
 Gxid get_previous_epoch_next_gxid() {
   const SharedState& shared = get_shared_state();
-  if (shared.replayed_next_gxid != kInvalidGxid) {
+  if (shared.dispatcher_start_count == 0 && shared.replayed_next_gxid != kInvalidGxid) {
     return shared.replayed_next_gxid;
   }
   return call_postgres([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
@@ -133,12 +133,9 @@ ClusterHistory begin_epoch() {
     raise_atomic(get_node_status(index).vote_number, page.vote_numbers[index]);
     raise_atomic(get_node_status(index).logged_vote_number, page.vote_numbers[index]);
   }
-  ClusterHistory history{
-      page.cluster_id, GetWALInsertionTimeLine(),
-      get_register_state().epoch_position != 0
-          ? read_history().epochs
-          : append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()},
-                         read_start_positions())};
+  ClusterHistory history{page.cluster_id, GetWALInsertionTimeLine(),
+                         append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()},
+                                      read_start_positions(StartKind::kFirstWithoutEpoch))};
   call_postgres([] { XLogFlush(XactLastRecEnd); });
   return history;
 }
@@ -186,8 +183,11 @@ void log_all_vote_numbers() {
   log_vote_numbers(node_indexes);
 }
 
-ClusterHistory read_history() {
-  const uint64_t cluster_id = load_vote_page(false).cluster_id;
+ReplayedHistory read_replayed_history() {
+  const VotePage votes = load_vote_page(false);
+  ReplayedHistory history{votes.cluster_id,
+                          {votes.vote_numbers, votes.vote_numbers + votes.node_count}};
+  history.vote_numbers.resize(kMaxNodeCount);
   const BlockNumber block_count = count_blocks(kClusterFileNumber);
   std::vector<Epoch> epochs;
   // Only the last block is not full. It is empty after a crash that preceded its first record.
@@ -206,7 +206,8 @@ ClusterHistory read_history() {
       throw_damaged_block(kClusterFileNumber, block_number, "missing or empty");
     break;
   }
-  return {.cluster_id = cluster_id, .epochs = std::move(epochs)};
+  for (const Epoch& epoch : epochs) history.epoch_ids.insert(epoch.id);
+  return history;
 }
 
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {

@@ -14,7 +14,7 @@
 
 namespace mpp {
 
-// One run of a coordinator, from its start, promotion or crash recovery.
+// One run of the dispatcher.
 struct Epoch {
   uint64_t id = 0;
   // The next transaction id at the start of this epoch. A node that presents the previous epoch
@@ -39,7 +39,7 @@ constexpr bool have_common_origin(uint64_t first_cluster_id, uint64_t second_clu
   return first_cluster_id >> 32 == second_cluster_id >> 32;
 }
 
-// Durably adds an epoch unless this run has one, and loads the vote numbers into shared memory.
+// Durably adds an epoch, and loads the vote numbers into shared memory.
 ClusterHistory begin_epoch();
 
 // A node may have raised its vote number for votes that the coordinator never received. Each
@@ -56,9 +56,16 @@ void log_vote_numbers(std::span<const NodeIndex> node_indexes);
 
 void log_all_vote_numbers();
 
-// Changes nothing, and throws kDataCorrupted unless the file is intact and has an epoch. The
-// result has no timeline.
-ClusterHistory read_history();
+struct ReplayedHistory {
+  uint64_t cluster_id = 0;
+  // By node index.
+  std::vector<uint64_t> vote_numbers;
+  // Includes 0, which an empty disk presents.
+  std::set<uint64_t> epoch_ids = {0};
+};
+
+// Changes nothing, and throws kDataCorrupted unless the file is intact and has an epoch.
+ReplayedHistory read_replayed_history();
 
 // Returns whether the node follows a standby that was promoted in this coordinator's place.
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state);

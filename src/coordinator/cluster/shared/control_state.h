@@ -16,8 +16,11 @@ namespace mpp {
 struct PublishedMap {
   ShardMap map;
   std::vector<ClusterNode> nodes;
+  // See list_quorum_nodes().
+  std::vector<NodeIndex> quorum_nodes;
   bool may_have_had_more_nodes = false;
   uint32_t cluster_version = 0;
+  Witnesses witnesses;
 };
 
 struct ControlState {

@@ -70,11 +70,24 @@ const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes
 
 bool may_cluster_have_shrunk() { return get_published_map()->may_have_had_more_nodes; }
 
-void publish_shard_map(const ClusterLayout& layout) {
-  get_control_state().published_map.write_value(
-      {layout.map, layout.nodes, may_have_had_more_nodes(layout), layout.cluster_version});
+void publish_shard_map(const ClusterLayout& layout, const std::set<NodeIndex>& quorum_nodes) {
+  const std::shared_ptr<const PublishedMap> previous = read_cache().published;
+  get_control_state().published_map.write_value({layout.map,
+                                                 layout.nodes,
+                                                 {quorum_nodes.begin(), quorum_nodes.end()},
+                                                 may_have_had_more_nodes(layout),
+                                                 layout.cluster_version,
+                                                 previous ? previous->witnesses : Witnesses()});
   get_shared_state().shard_count = static_cast<uint32_t>(layout.map.shards.size());
   read_cache();
+}
+
+Witnesses get_witnesses() { return get_published_map()->witnesses; }
+
+void publish_witnesses(std::vector<NodeIndex> nodes, bool are_active) {
+  PublishedMap published = *get_published_map();
+  published.witnesses = {std::move(nodes), are_active};
+  get_control_state().published_map.write_value(published);
 }
 
 std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map) {
@@ -87,12 +100,17 @@ std::set<NodeIndex> list_nodes_with_replicas(const ShardMap& map) {
   return node_indexes;
 }
 
+std::set<NodeIndex> list_quorum_nodes() {
+  const std::shared_ptr<const PublishedMap> published = get_published_map();
+  return {published->quorum_nodes.begin(), published->quorum_nodes.end()};
+}
+
 bool are_most_nodes_down() {
-  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  const std::set<NodeIndex> listed_nodes = list_quorum_nodes();
   const size_t up_count = std::ranges::count_if(listed_nodes, [](NodeIndex index) {
     return get_node_status(index).get_state() == NodeState::kUp;
   });
-  return !has_removal_quorum(up_count, listed_nodes.size());
+  return !has_commit_quorum(up_count, listed_nodes.size());
 }
 
 }  // namespace mpp

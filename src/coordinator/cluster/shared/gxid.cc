@@ -4,8 +4,9 @@
 
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid_block.h"
-#include "coordinator/cluster/shared/publication.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/stale_disk_check.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -85,7 +86,7 @@ bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
 
 void make_current_gxid_durable() {
   flush_gxid(assign_logged_gxid(), [](uint64_t position) {
-    require_published(position);
+    require_replicated(position);
     return true;
   });
 }
@@ -122,7 +123,8 @@ uint64_t insert_empty_wal_record() {
 Gxid assign_unique_gxid() {
   const Gxid gxid =
       call_postgres([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
-  if (!is_gxid_unique(gxid)) make_current_gxid_durable();
+  // Beside a restarted standby, this wait fails with the remedy, unlike one for a lost node.
+  if (!is_gxid_unique(gxid) || !is_standby_accepted()) make_current_gxid_durable();
   return gxid;
 }
 
@@ -136,9 +138,9 @@ void prepare_gxid_for_votes() {
 }
 
 Gxid try_assign_durable_gxid() {
-  if (is_publication_stalled()) return kInvalidGxid;
+  if (is_standby_stalled()) return kInvalidGxid;
   const LoggedGxid logged = is_at_stop_limit() ? log_last_gxid() : assign_logged_gxid();
-  return flush_gxid(logged, try_publish_in_dispatcher) ? logged.gxid : kInvalidGxid;
+  return flush_gxid(logged, try_replicate_in_dispatcher) ? logged.gxid : kInvalidGxid;
 }
 
 uint64_t get_durable_gxid_position() { return durable_gxid_position; }

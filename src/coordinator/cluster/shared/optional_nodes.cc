@@ -9,7 +9,8 @@
 
 namespace mpp {
 
-std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout) {
+std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout,
+                                        const std::set<NodeIndex>& running_drained_nodes) {
   std::ifstream file(kResizeMapVersionFileName);
   uint64_t map_version = 0;
   // A damaged file counts as a later resize.
@@ -17,6 +18,9 @@ std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout) {
   std::set<NodeIndex> nodes = select_optional_nodes(layout, get_configured_nodes(), map_version);
   // A resize that the disk lacks may have put such a node into use again.
   for (const NodeIndex index : std::views::keys(read_required_nodes())) nodes.erase(index);
+  for (const NodeIndex index : running_drained_nodes) {
+    if (index < layout.nodes.size()) nodes.erase(index);
+  }
   return nodes;
 }
 

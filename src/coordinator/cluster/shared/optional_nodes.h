@@ -1,6 +1,6 @@
 #pragma once
 
-// Which data nodes a cold start must await. These call no PostgreSQL function.
+// Which data nodes a check of this server's disk must await. These call no PostgreSQL function.
 
 #include <map>
 
@@ -9,8 +9,9 @@
 namespace mpp {
 
 // Returns select_optional_nodes() for this server's configuration and its machine's last resize,
-// without the required nodes.
-std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout);
+// without the required nodes and the layout's `running_drained_nodes`.
+std::set<NodeIndex> list_optional_nodes(const ClusterLayout& layout,
+                                        const std::set<NodeIndex>& running_drained_nodes);
 
 // Returns the addresses of the nodes that the operator's configuration file has in use.
 std::map<NodeIndex, ClusterNode> read_required_nodes();

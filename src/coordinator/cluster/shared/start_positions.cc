@@ -16,12 +16,14 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr char kFileName[] = "mpp_first_start";
+const char* get_file_name(StartKind kind) {
+  return kind == StartKind::kFirstWithoutEpoch ? "mpp_first_start" : "mpp_unreplicated_start";
+}
 
 // A full disk must not keep the server from starting.
 void try_store_first_start(CommitProgress progress) {
   try {
-    if (!read_start_positions()) write_small_file(kFileName, serialize(progress));
+    store_start_positions(StartKind::kFirstWithoutEpoch, progress);
   } catch (const std::exception& error) {
     write_log(fmt::format("could not store the positions of this start: {}", error.what()));
   }
@@ -29,14 +31,18 @@ void try_store_first_start(CommitProgress progress) {
 
 }  // namespace
 
-std::optional<CommitProgress> read_start_positions() {
-  const std::optional<std::string> content = read_small_file(kFileName);
+void store_start_positions(StartKind kind, CommitProgress progress) {
+  if (!read_start_positions(kind)) write_small_file(get_file_name(kind), serialize(progress));
+}
+
+std::optional<CommitProgress> read_start_positions(StartKind kind) {
+  const std::optional<std::string> content = read_small_file(get_file_name(kind));
   if (!content) return std::nullopt;
   return deserialize<CommitProgress>(*content, sqlstate::kDataCorrupted);
 }
 
-void remove_start_positions() {
-  if (std::filesystem::remove(kFileName)) flush_path(".");
+void remove_start_positions(StartKind kind) {
+  if (std::filesystem::remove(get_file_name(kind))) flush_path(".");
 }
 
 void note_start_without_recovery() {
@@ -45,7 +51,7 @@ void note_start_without_recovery() {
   std::error_code ignored;
   if (std::filesystem::exists(STANDBY_SIGNAL_FILE, ignored)) {
     // The file describes the server from which the standby was copied.
-    std::filesystem::remove(kFileName, ignored);
+    std::filesystem::remove(get_file_name(StartKind::kFirstWithoutEpoch), ignored);
   } else if (is_valid && control->state == DB_SHUTDOWNED) {
     try_store_first_start({control->checkPointCopy.nextXid.value, control->checkPoint});
   }

@@ -4,8 +4,8 @@
 
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/cluster/shared/register_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -13,7 +13,8 @@ namespace mpp {
 
 uint32_t find_common_cluster_version(absl::FunctionRef<bool(NodeIndex)> may_ignore_node) {
   uint32_t version = get_supported_versions().max;
-  if (has_partner()) version = std::min(version, get_control_state().standby_max_version.load());
+  if (is_standby_configured())
+    version = std::min(version, get_control_state().standby_max_version.load());
   for (NodeIndex index = 0; index < get_cluster_nodes().size(); ++index) {
     const NodeStatus& status = get_node_status(index);
     if (status.get_state() == NodeState::kUp) {

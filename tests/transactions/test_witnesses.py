@@ -1,4 +1,4 @@
-"""Half of the voters store a commit's position, and every start meets one of them."""
+"""In a large cluster, four witnesses store a commit's position, and every disk check meets one."""
 
 import shutil
 from functools import partial
@@ -8,10 +8,10 @@ import pytest
 
 from harness import run_mppctl, wait_until
 from harness.accounts import run_in_background
-from harness.shards import wait_for_removal, wait_for_voters
+from harness.shards import wait_for_removal, wait_for_witnesses
 
 NODE_COUNT = 9
-SETTINGS = {"mpp.peer_timeout": "3s"}
+SETTINGS = {"mpp.peer_timeout": "3s", "mpp.enable_witnesses": "on"}
 NOTE = "INSERT INTO notes VALUES (1)"
 
 
@@ -19,7 +19,7 @@ NOTE = "INSERT INTO notes VALUES (1)"
 def cluster(start_cluster):
     cluster = start_cluster(NODE_COUNT, SETTINGS)
     cluster.execute("CREATE TABLE notes (id int) USING heap")
-    wait_for_voters(cluster, cluster.data_nodes[:5])
+    wait_for_witnesses(cluster, cluster.data_nodes[:5])
     return cluster
 
 
@@ -46,7 +46,7 @@ def restore_disks_from_before_commit(cluster, servers, lost_nodes=()):
         connection.execute(NOTE)
         # This commit makes the id of the open transaction durable.
         cluster.execute("CREATE SCHEMA later")
-        # The dispatcher then does not inform other nodes.
+        # The dispatcher then neither informs other nodes nor replaces the witnesses.
         coordinator.arm_fault("resolver_before_round", "pause")
         coordinator.wait_for_fault("resolver_before_round")
         old_disks = [server.copy_disk(f"old_{server.name}") for server in servers]
@@ -57,9 +57,13 @@ def restore_disks_from_before_commit(cluster, servers, lost_nodes=()):
         server.restore_disk(old_disk)
 
 
-def test_all_voters_detect_a_rollback_of_the_coordinator_and_four_nodes(start_cluster):
-    cluster = start_cluster(NODE_COUNT, {"mpp.voters": "all"})
-    wait_for_voters(cluster, cluster.data_nodes)
+def wait_for_answers(cluster, answer_count):
+    query = "SELECT 1 FROM mpp.nodes WHERE last_error ~ 'is empty|waits for most' OR state = 'up'"
+    wait_until(lambda: len(cluster.execute(query)) == answer_count)
+
+
+def test_default_settings_detect_a_rollback_of_the_coordinator_and_four_nodes(start_cluster):
+    cluster = start_cluster(NODE_COUNT)
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     # Afterwards, only nodes[4] has the commit's position.
@@ -84,7 +88,7 @@ def start_uninformed_majority(cluster):
 
 
 def wait_for_awaited_node(cluster, node):
-    query = rf"SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'missing: {node.name}\)'"
+    query = rf"SELECT count(*) FROM mpp.nodes WHERE last_error ~ 'waits for all.*: {node.name}\)'"
     wait_until(lambda: cluster.execute(query) == [(2,)])
 
 
@@ -113,7 +117,7 @@ def test_wait_for_objections_continues_when_the_majority_returns(start_cluster):
 def expect_wait_for_node(cluster, node):
     """Each attempt takes mpp.peer_timeout."""
     for _ in range(2):
-        with pytest.raises(psycopg.OperationalError, match=f"{node.name}.* have not") as error:
+        with pytest.raises(psycopg.OperationalError, match=f"nodes {node.name} have not") as error:
             cluster.execute("TABLE notes")
         assert "mppctl start --force" in error.value.diag.message_hint
 
@@ -187,96 +191,86 @@ def test_rollback_of_every_informed_disk_is_detected(cluster):
     assert not is_past_error(cluster, "TABLE notes", "disk is an old copy")
 
 
-def test_only_informed_voter_is_awaited(cluster):
+def test_only_informed_witness_is_awaited(cluster):
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
-    restore_disks_from_before_commit(
-        cluster, [coordinator, *nodes[1:3]], lost_nodes=[nodes[0], nodes[4]]
-    )
+    restore_disks_from_before_commit(cluster, [coordinator, *nodes[:3]], lost_nodes=nodes[4:5])
     start_nodes(cluster, [node for node in cluster.nodes if node != nodes[3]], "--timeout=3")
     wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE last_error ~ ': data3.$'"))
     expect_wait_for_node(cluster, nodes[3])
     expect_objection(cluster, nodes[3])
 
 
-def test_start_needs_a_majority_of_running_voters_and_no_other_node(cluster):
+def test_disabled_witnesses_are_needed_for_one_more_start(cluster):
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
     cluster.execute(NOTE)
-    for node in (coordinator, *nodes[:2], *nodes[5:]):
+    for node in (coordinator, *nodes[1:4]):
         node.kill()
-    with nodes[2].pause():
-        start_nodes(cluster, [coordinator], "--timeout=3")
+    with nodes[0].pause():
+        start_nodes(cluster, [coordinator], "--set=mpp.enable_witnesses=off", "--timeout=3")
+        wait_for_answers(cluster, 5)
         with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
             cluster.execute("TABLE notes")
-    wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
-    cluster.execute(NOTE)
-    assert cluster.execute("TABLE notes") == [(1,), (1,)]
-
-
-def test_power_cut_awaits_only_the_voters(cluster):
-    cluster.execute(NOTE)
-    cluster.kill()
-    start_nodes(cluster, [cluster.coordinator, *cluster.data_nodes[:5]], "--timeout=3")
-    wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
+    wait_for_witnesses(cluster, [])
     assert cluster.execute("TABLE notes") == [(1,)]
 
 
-def test_other_node_objects_after_all_voters_were_rolled_back(cluster):
+def test_majority_with_one_witness_does_not_confirm_an_old_disk(cluster):
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
-    servers = [coordinator, *nodes[:5]]
-    with coordinator.pause():
-        old_disks = [server.copy_disk(f"old_{server.name}") for server in servers]
-    cluster.execute("CREATE TABLE events AS SELECT generate_series(1, 1000) AS id")
-    # The nodes have learned the outcome when they show the rows.
-    assert cluster.fetch_value("SELECT count(*) FROM events") == 1000
-    coordinator.kill()
-    for server, old_disk in zip(servers, old_disks, strict=True):
-        server.restore_disk(old_disk)
-    start_nodes(cluster, servers, "--timeout=3")
-    wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
+    # Four nodes are fewer than half, so only the witnesses can acknowledge the commit.
+    coordinator.arm_fault("resolver_before_round", "pause")
+    coordinator.wait_for_fault("resolver_before_round")
+    old_disk = coordinator.copy_disk()
+    connection = cluster.connect()
+    coordinator.arm_fault("commit_before_position", "pause")
+    commit = run_in_background(connection.execute, NOTE)
+    coordinator.wait_for_fault("commit_before_position")
+    for node in nodes[4:]:
+        node.kill()
+    coordinator.disarm_fault("commit_before_position")
+    commit.result()
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    coordinator.disarm_all_faults()
+    start_nodes(cluster, [coordinator, *nodes[4:]])
+    wait_for_answers(cluster, 5)
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+    assert cluster.execute("TABLE mpp.witnesses") == [(node.name, False) for node in nodes[:5]]
+
+    # Nor does it after the witnesses have answered with empty disks.
+    for node in nodes[:4]:
+        shutil.rmtree(node.data_directory)
+    start_nodes(cluster, nodes[:4], "--timeout=3")
+    wait_for_answers(cluster, NODE_COUNT)
+    with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+        cluster.execute("TABLE notes")
+    start_nodes(cluster, [coordinator], "--force")
+    wait_for_witnesses(cluster, nodes[4:])
+    cluster.execute(NOTE)
+
+
+def test_commit_without_its_witnesses_is_known_to_half_of_the_nodes(cluster):
+    coordinator, nodes = cluster.coordinator, cluster.data_nodes
+    restore_disks_from_before_commit(cluster, [coordinator], lost_nodes=nodes[:4])
+    start_nodes(cluster, [coordinator, *nodes[:4], nodes[8]])
     with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
         cluster.execute("TABLE notes")
 
 
-def test_lost_majority_stops_commits_until_a_forced_start_replaces_it(cluster):
+def test_lost_witnesses_are_replaced_and_no_longer_needed_for_a_start(cluster):
     coordinator, nodes = cluster.coordinator, cluster.data_nodes
     with nodes[0].pause(), nodes[1].pause():
         cluster.execute(NOTE)
-    for node in nodes[:3]:
+    for node in nodes[:4]:
         node.kill()
-    wait_until(lambda: cluster.fetch_value("SELECT count(*) FROM mpp.voters WHERE is_active") == 2)
-    with pytest.raises(psycopg.OperationalError, match=r"half of the voters.*data0, data1, data2"):
-        cluster.execute(NOTE)
-    start_nodes(cluster, [coordinator], "--force", "--timeout=10")
-    wait_until(lambda: cluster.fetch_value("SELECT count(*) FROM mpp.voters WHERE is_active") == 5)
     cluster.execute(NOTE)
+    wait_for_witnesses(cluster, nodes[4:])
     coordinator.kill()
-    start_nodes(cluster, [coordinator], "--timeout=3")
-    wait_until(partial(is_past_error, cluster, "TABLE notes", "have not confirmed"))
+    start_nodes(cluster, [coordinator])
     assert cluster.execute("TABLE notes") == [(1,), (1,)]
 
 
-def test_setting_changes_the_voters_with_a_reload(cluster):
-    for value, voter_count in (("all", NODE_COUNT), ("5", 5)):
-        cluster.execute(f"ALTER SYSTEM SET mpp.voters = '{value}'")
-        cluster.execute("SELECT pg_reload_conf()")
-        wait_for_voters(cluster, cluster.data_nodes[:voter_count])
-        cluster.execute(NOTE)
-
-
-def test_configuration_file_sets_the_voters(start_cluster, tmp_path):
-    cluster = start_cluster(6)
-    cluster.stop()
-    text = (cluster.directory / "cluster.toml").read_text()
-    path = tmp_path / "cluster.toml"
-    arguments = ("start", "--dir", cluster.directory, "--config", path, "--host=127.0.0.1")
-    path.write_text(f"voters = 3\n{text}")
-    assert '"voters" in line 1 must be 5 or "all"' in run_mppctl(*arguments, check=False).stderr
-    path.write_text(f'voters = "all"\n{text}')
-    run_mppctl(*arguments)
-    wait_for_voters(cluster, cluster.data_nodes)
-
-
-def test_restored_and_shrunken_cluster_needs_no_former_voter(cluster, tmp_path):
+def test_restored_and_shrunken_cluster_needs_no_former_witness(cluster, tmp_path):
     cluster.execute(NOTE)
     run_mppctl("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
     cluster.stop(is_immediate=True)
@@ -284,29 +278,29 @@ def test_restored_and_shrunken_cluster_needs_no_former_voter(cluster, tmp_path):
     shutil.rmtree(cluster.directory)
     layout = ("--dir", cluster.directory, "--port", cluster.port)
     run_mppctl("restore", "--from", tmp_path / "backup", *layout)
-    wait_for_voters(cluster, cluster.data_nodes[:5])
+    wait_for_witnesses(cluster, cluster.data_nodes[:5])
     cluster.resize(1)
     cluster.kill()
     cluster.start()
     assert cluster.execute("TABLE notes") == [(1,)]
-    wait_for_voters(cluster, cluster.data_nodes[:1])
+    assert cluster.execute("TABLE mpp.witnesses") == []
 
 
 @pytest.mark.parametrize("survivor_name", ["coordinator", "standby"])
-def test_restarted_server_wins_an_election_only_with_most_voters(start_cluster, survivor_name):
+def test_restarted_server_wins_an_election_only_with_two_witnesses(start_cluster, survivor_name):
     delays = {"mpp.promotion_delay": 0, "mpp.detachment_delay": 0}
     cluster = start_cluster(NODE_COUNT, SETTINGS | delays)
     standby, nodes = cluster.add_standby(), cluster.data_nodes
     survivor = standby if survivor_name == "standby" else cluster.coordinator
     cluster.execute(f"CREATE TABLE notes (id int) USING heap; {NOTE}")
-    wait_for_voters(cluster, nodes[:5])
+    wait_for_witnesses(cluster, nodes[:5])
     query = "SELECT voter_count FROM mpp.standby"
-    wait_until(lambda: cluster.fetch_value(query, standby) == 5)
+    wait_until(lambda: cluster.fetch_value(query, standby) == NODE_COUNT)
     for name in delays:
         cluster.execute(f"ALTER SYSTEM SET {name} = '50ms'", survivor)
     with cluster.coordinator.pause():
         standby.kill()
-        for node in nodes[:3]:
+        for node in nodes[:4]:
             node.kill()
         cluster.coordinator.kill()
     log_offset = len(survivor.read_log())
@@ -318,6 +312,7 @@ def test_restarted_server_wins_an_election_only_with_most_voters(start_cluster, 
     log = survivor.read_log()[log_offset:]
     assert "is being promoted" not in log
     assert "commits without a standby" not in log
-    start_nodes(cluster, nodes[:3], "--timeout=3")
+    start_nodes(cluster, nodes[:1], "--timeout=3")
     wait_until(lambda: "commits without a standby" in survivor.read_log()[log_offset:])
+    start_nodes(cluster, nodes[1:4], "--timeout=3")
     wait_until(lambda: cluster.execute(NOTE, survivor) == [], ignored_errors=(psycopg.Error,))

@@ -1,0 +1,22 @@
+#include "coordinator/failover/vote_requests.h"
+
+#include "common/default_timeouts.h"
+#include "coordinator/cluster/shared/gxid_block.h"
+#include "postgres/settings.h"
+
+namespace mpp {
+
+std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
+                                                VoteRequest request) {
+  if (auto& progress = request.disk_progress; progress && progress->next_gxid != kInvalidGxid)
+    progress->next_gxid = get_gxid_block_end(progress->next_gxid - 1);
+  MeshOptions options = load_mesh_options();
+  options.peer_timeout = kVoteTimeout;
+  options.data_nodes.clear();
+  for (const Voter& voter : voters) {
+    options.data_nodes.push_back({.host = voter.host, .port = voter.port});
+  }
+  return std::make_unique<CandidateClient>(std::move(options), serialize(request));
+}
+
+}  // namespace mpp

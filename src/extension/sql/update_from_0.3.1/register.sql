@@ -1,4 +1,0 @@
-
--- mpp.voters replaces these.
-DROP VIEW IF EXISTS mpp.witnesses;
-DROP FUNCTION IF EXISTS mpp.get_witnesses();
