@@ -124,6 +124,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The baseline, and the first measurements on real machines](measurements.md)
 - [The main job on 64 machines with shards](main-job-on-shards.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Where the time goes at 1 TB: group-join, change log and pulled loads](terabyte-first-redesign.md)
 - [What data nodes read and wait for](disk-reads-during-reports.md)
 - [Where the time goes at 1 TB: release 0.3.1](terabyte-0.3.1.md)
 - [Schemas without dense integer keys](other-workloads.md)

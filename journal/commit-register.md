@@ -70,3 +70,7 @@ The flush had also made a write fail before it took locks if the standby was los
 
 This was a wrong guess: an `UPDATE` by key already has one. A trace shows one request that finds, locks and fetches the row. The new version travels with the next request, and the
 last one with the vote. The three round trips under a hot row's lock are the two statements and the vote. A contended row adds requests only before its lock is granted.
+
+## The switch-over
+
+Commit `7010a38d` replaces the elections by the register, and the next one reverts it, because it has yet to pass the full suite.

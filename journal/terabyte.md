@@ -10,7 +10,7 @@ questions open.
 2. What rate and p99 do 6.5 billion shipments reach on 64 machines of 2 cores, also while machines fail? With mirrors and
    copies they take about 1 TB of disk, which one machine does not have.
 
-[Performance](../docs/performance.md#1-tb-on-64-machines) has the results. Each cluster was used once, so the levels did not alternate.
+The results are [below](#the-figures-of-release-030). Each cluster was used once, so the levels did not alternate.
 
 ## 64 one-core machines
 
@@ -79,3 +79,39 @@ behind one builder. Nothing was changed or tested against it. Candidates are hol
 scan for all views of a table, and several builders.
 
 Not run: the copies alone and a share of reports without views at 1 TB, and 256 machines.
+
+## The figures of release 0.3.0
+
+6.5 billion shipments on 64 data nodes with 2 cores and 8 GiB, a coordinator with 8 cores, and 1,000 analysts without think time.
+**The target of 900,000 reports an hour is missed by 3x.**
+
+| | Reports an hour | Commit p99 (s) | Stored, per replica | Build |
+|---|---|---|---|---|
+| Base tables; 45 s after 30 s | 60,800 | 0.44 | 254 GB | 8.2 min, and 5.6 of `VACUUM` |
+| Two copies and ten views, beside the compaction of their build; 40 s after 20 s | 177,000; 211,000 | 0.42; 0.29 | Copies 120 GB, views 11 GB | Copies 1.5 min, views 10.3, and over 10 of compaction |
+| The same after it; 45 s after 30 s | 292,000 | 0.52 | | |
+
+These rates overstate what can be sustained. Reports waited for up to 160 s on base tables and 60 s with views, and cheap ones overtake
+expensive ones, so the mix was not yet steady. On base tables, the last 15 s had 40,600 an hour.
+
+The copies are `shipments_by_customer_day` and `claims_by_shipment`. A [third one](sorted-copies.md) was built and dropped before these
+runs: it took 222 GB, which nearly filled the disks, and exceeded the benchmark's limit for derived data, 120% of the tables.
+
+## Its run with faults
+
+One run of 30 minutes on that cluster, with reports arriving in bursts at 70% of 292,000 an hour. **The run is void, and misses every
+target for the p99:** 1 s from views, 5 s otherwise, and twice that during a data node's fault. Only 27 of the 30 bulk corrections committed.
+The totals reconciled to the cent throughout, and all 100 compared reports equalled the base tables.
+
+| Minutes | Event | Reports an hour | Report p99 of a minute (s) | Commit p99 (s) | Failed reports |
+|---|---|---|---|---|---|
+| 0 to 4, 5 to 9 | None | 176,000 to 232,000 | 1.5 to 6.7 | 0.5 to 0.7 | 0 |
+| 4 to 5 | A data machine is paused for 20 s | 193,000 | 4.8 | 2.9 | 0 |
+| 9 to 13 | One is destroyed, and its shards are copied | 177,000 to 224,000 | 18 to 29 | 0.4 to 2.2 | 0 |
+| 13 to 18 | None | 152,000 to 226,000 | From 2.0 up to 43 | 0.3 to 0.8 | 0 |
+| 18 to 20 | The coordinator is destroyed, and the standby promoted 11 s later | 118,000; 170,000 | 57; 67 | 0.5; 17 | 1,000, one in each session |
+| 20 to 30 | None | 44,000 to 127,000 | From 90 up to 476 | 0.6 to 3.9 | 0 |
+
+**The cluster did not recover from the overload** while reports kept arriving. The backlog of a copy or view had reached 32 million rows, and
+at the end the views' bases were up to 12 minutes old, so that reports from small views cost about 15 times as much. The reports that still waited
+after 30 minutes were cancelled. Release 0.3.1 [recovers from it on three cores](bugs/backlog_sustains_overload.md), and has not run at this size.

@@ -151,6 +151,24 @@ def test_error_of_compiled_code_omits_the_hidden_value(cluster):
     assert outcome.sqlstate == "22000" and "hidden" not in str(outcome.error)
 
 
+def test_printed_plans_omit_hidden_values(cluster):
+    create_users(
+        cluster,
+        """CREATE FUNCTION trim_key(input text) RETURNS text IMMUTABLE SET work_mem = '1MB'
+               RETURN btrim(input);
+           CREATE UNIQUE INDEX ON users (trim_key(email))""",
+    )
+    session = cluster.connect(user="loader", password=PASSWORD)
+    details = []
+    session.add_notice_handler(lambda notice: details.append(notice.message_detail or ""))
+    session.execute("""SET client_min_messages = log; SET debug_print_plan = on;
+        SET plan_cache_mode = force_custom_plan""")
+    assert insert_users(session, "new").error is None
+    plans = " ".join(" ".join(details).split())
+    new_bytes, hidden_bytes = (" ".join(map(str, text)) for text in (b"new", b"hidden"))
+    assert new_bytes in plans and hidden_bytes not in plans
+
+
 def make_statement(generator, row_id):
     def make_email():
         if generator.random() < 0.05:
