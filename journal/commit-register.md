@@ -66,6 +66,10 @@ By itself, with a standby, on a machine that other work overloaded threefold: Zi
 
 The flush had also made a write fail before it took locks if the standby was lost. The statement's confirmation round, which overlaps with it, does that now.
 
+**This was reverted, and belongs with the switch-over.** Within a block, a node's highest id no longer reveals an old disk, which the elections also rely on. One such gap was found and closed
+by sending positions in the background. Then `test_old_standby_gets_no_votes` promoted a rolled-back standby once in two full runs on an overloaded machine, which loses an acknowledged commit.
+It did not repeat in 24 runs by itself, nor in 16 of 0.3.1, and the servers' logs were not kept. The cause is therefore unknown, and may also be in 0.3.1: an election does not wait for a slow node's objection without a limit.
+
 ## One round trip per statement
 
 This was a wrong guess: an `UPDATE` by key already has one. A trace shows one request that finds, locks and fetches the row. The new version travels with the next request, and the
@@ -73,4 +77,4 @@ last one with the vote. The three round trips under a hot row's lock are the two
 
 ## The switch-over
 
-Commit `7010a38d` replaces the elections by the register, and the next one reverts it, because it has yet to pass the full suite.
+Commit `7010a38d` replaces the elections by the register, and the next one reverts it, because it has yet to pass the full suite. It needs the ids in blocks.

@@ -2,7 +2,7 @@
 
 **Question.** The group-join, the change log, the isolation of small reports and the new loads each gained on one machine. What limits their sum at 1 TB on 64 machines?
 
-Commit `c63125a9` with default settings, on a cluster of the same shape as [the run of 0.3.1](terabyte-0.3.1.md): 64 mirrored data machines of 2 cores and 8 GiB, and a coordinator,
+Commit `c63125a9`, which still had the [ids in blocks](commit-register.md#ids-in-blocks), with default settings, on a cluster of the same shape as [the run of 0.3.1](terabyte-0.3.1.md): 64 mirrored data machines of 2 cores and 8 GiB, and a coordinator,
 a standby and a client of 8 cores each. Each phase ran once. The machines were others than then, and their speeds differ by up to 2x, so no change's gain is known by itself at this size.
 
 **With views the rate is 4.3 times that of 0.3.1, but the cluster does not hold 70% of it beside 200 corrections a second and faults.** Base tables gained nothing.

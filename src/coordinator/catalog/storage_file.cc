@@ -161,7 +161,7 @@ std::set<Oid> list_database_directories() {
 // transaction.
 StorageId allocate_storage_id() {
   static StorageId last_storage_id = 0;
-  const Gxid gxid = assign_unique_gxid();
+  const Gxid gxid = assign_unique_gxid().gxid;
   const StorageId storage_id = std::max(last_storage_id + 1, gxid << kStorageCounterBits);
   if (get_creator_gxid(storage_id) != gxid) {
     throw_error(sqlstate::kProgramLimitExceeded,

@@ -242,13 +242,11 @@ void request_utility_confirmation(PlannedStmt* plan) {
 }
 
 // No error may follow a commit, so the wait precedes it. A commit record that the standby must
-// flush is a confirmation by itself, but distributed rows would stay locked while a lost standby is
-// awaited.
+// flush is a confirmation by itself.
 void await_confirmation_before_commit() {
   if (IsLogicalWorker()) prepare_subscription_commit();
-  if (pending_round_number &&
-      !(is_standby_required() && is_commit_synchronous() && !has_distributed_writes() &&
-        get_history_state() == HistoryState::kConfirmed)) {
+  if (pending_round_number && !(is_standby_required() && is_commit_synchronous() &&
+                                get_history_state() == HistoryState::kConfirmed)) {
     call_cpp(confirm_pending_round);
   }
 }

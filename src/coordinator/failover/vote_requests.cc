@@ -1,15 +1,12 @@
 #include "coordinator/failover/vote_requests.h"
 
 #include "common/default_timeouts.h"
-#include "coordinator/cluster/shared/gxid_block.h"
 #include "postgres/settings.h"
 
 namespace mpp {
 
 std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
-                                                VoteRequest request) {
-  if (auto& progress = request.disk_progress; progress && progress->next_gxid != kInvalidGxid)
-    progress->next_gxid = get_gxid_block_end(progress->next_gxid - 1);
+                                                const VoteRequest& request) {
   MeshOptions options = load_mesh_options();
   options.peer_timeout = kVoteTimeout;
   options.data_nodes.clear();

@@ -13,7 +13,7 @@
 namespace mpp {
 
 std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
-                                                VoteRequest request);
+                                                const VoteRequest& request);
 
 // By voter; nullopt for one that has not answered yet.
 template <typename Reply>

@@ -5,7 +5,6 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/cluster/shared/gxid_block.h"
 #include "postgres/settings.h"
 
 namespace mpp {
@@ -49,8 +48,7 @@ std::optional<std::string> AddedNodeCheck::poll_objection(const ClusterHistory& 
     const auto next = epoch + 1;
     if (next == history.epochs.end() || request.epoch_id == reply.epoch_id) return true;
     request.epoch_id = reply.epoch_id;
-    start_request(request, CommitProgress{get_gxid_block_end(next->start_position - 1),
-                                          next->start_wal_position});
+    start_request(request, CommitProgress{next->start_position, next->start_wal_position});
     return false;
   };
   for (Request& request : std::exchange(requests_, {})) {

@@ -10,7 +10,6 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
-#include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/stale_disk_check.h"
 #include "postgres/settings.h"
 
@@ -150,7 +149,6 @@ EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
           .cluster_id = history_.cluster_id,
           .node_index = node_index,
           .timeline = history_.timeline,
-          .commit_position = get_durable_gxid_position(),
           .cluster_version = get_cluster_version()};
 }
 

@@ -47,7 +47,9 @@ void run_phase_one() {
   transaction_state.has_voted = true;
   if (transaction_state.participants.empty()) return flush_writes();
 
-  prepare_gxid_for_votes();
+  // A node stores the gxid with its vote. If a crash then lost the gxid from the WAL, the node
+  // would conclude that the coordinator has an old disk.
+  make_gxid_durable(transaction_state.logged_gxid);
   hit_fault_point("commit_before_prepare");
   VoteCollector votes(transaction_state.written_shards);
   transaction_state.participants = votes.list_voters();

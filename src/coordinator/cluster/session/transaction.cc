@@ -71,7 +71,8 @@ void prepare_write() {
                 "distributed tables cannot be changed after the nodes have voted on the commit");
   }
   if (transaction_state.context.gxid != kInvalidGxid) return;
-  transaction_state.context.gxid = assign_unique_gxid();
+  transaction_state.logged_gxid = assign_unique_gxid();
+  transaction_state.context.gxid = transaction_state.logged_gxid.gxid;
   hit_fault_point("write_after_gxid");
 }
 
@@ -172,8 +173,6 @@ ShardRoute register_written_shard(ShardId shard_id) {
   transaction_state.written_shards.emplace(shard_id, shard);
   return make_route(shard_id, shard.leader);
 }
-
-bool has_distributed_writes() { return transaction_state.context.gxid != kInvalidGxid; }
 
 void note_shared_table_use() { transaction_state.has_used_shared_table = true; }
 

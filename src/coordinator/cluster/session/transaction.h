@@ -59,9 +59,6 @@ TransactionContext make_write_context(CommandId command_id, SubTransactionId sub
 // Returns false without waiting if `is_conditional` is true and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
 
-// Returns whether the transaction has sent a write or a row lock to a data node.
-bool has_distributed_writes();
-
 // Makes the commit as durable as one that has written distributed tables, regardless of
 // synchronous_commit.
 void require_durable_commit();

@@ -14,6 +14,7 @@ namespace mpp {
 struct TransactionState {
   // Without snapshot, command id and subtransaction id. The gxid is set by the first write.
   TransactionContext context;
+  LoggedGxid logged_gxid;
   WrittenShards written_shards;
   // See check_written_leaders_in_new_map().
   ReplicaId checked_map_version = 0;

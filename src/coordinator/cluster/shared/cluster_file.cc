@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/start_positions.h"
@@ -104,12 +103,6 @@ Gxid get_previous_epoch_next_gxid() {
     return shared.replayed_next_gxid;
   }
   return call_postgres([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
-}
-
-// Returns the highest EpochPosition::position that a node can have learned before `epoch`.
-Gxid get_known_gxid_bound(const Epoch& epoch) {
-  return get_cluster_version() >= kGxidBlockVersion ? get_gxid_block_end(epoch.start_position - 1)
-                                                    : epoch.start_position;
 }
 
 }  // namespace
@@ -243,7 +236,7 @@ std::optional<DiskMismatch> find_disk_mismatch(const ClusterHistory& history, No
         .is_coordinator_outdated = true};
   }
   if (const auto next = epoch + 1;
-      next != history.epochs.end() && stored.position > get_known_gxid_bound(*next)) {
+      next != history.epochs.end() && stored.position > next->start_position) {
     return DiskMismatch{.reason = fmt::format("the coordinator's disk is an old copy: its next "
                                               "transaction id was {} at a restart, but "
                                               "the node had seen {}",

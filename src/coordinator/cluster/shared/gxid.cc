@@ -2,10 +2,8 @@
 
 #include <algorithm>
 
-#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "coordinator/cluster/shared/stale_disk_check.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/error_boundary.h"
 
@@ -22,14 +20,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-struct LoggedGxid {
-  Gxid gxid = kInvalidGxid;
-  // The end of a WAL record with this id or a higher one; 0 if the id was already durable.
-  uint64_t record_end = 0;
-};
-
-std::atomic<uint64_t> durable_gxid_position = 0;
 
 // Precondition: `xid` is at most 2^31 ids older than `next_xid`, and not newer.
 Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
@@ -79,16 +69,7 @@ bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
   call_postgres([&] { XLogFlush(logged.record_end); });
   if (!replicate(logged.record_end)) return false;
   raise_atomic(durable_gxid, logged.gxid);
-  // The position of log_last_gxid() can be within a record, but only at the end of a page.
-  if (logged.record_end % XLOG_BLCKSZ != 0) raise_atomic(durable_gxid_position, logged.record_end);
   return true;
-}
-
-void make_current_gxid_durable() {
-  flush_gxid(assign_logged_gxid(), [](uint64_t position) {
-    require_replicated(position);
-    return true;
-  });
 }
 
 }  // namespace
@@ -120,21 +101,24 @@ uint64_t insert_empty_wal_record() {
   });
 }
 
-Gxid assign_unique_gxid() {
-  const Gxid gxid =
-      call_postgres([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
-  // Beside a restarted standby, this wait fails with the remedy, unlike one for a lost node.
-  if (!is_gxid_unique(gxid) || !is_standby_accepted()) make_current_gxid_durable();
-  return gxid;
+LoggedGxid assign_unique_gxid() {
+  const LoggedGxid logged = assign_logged_gxid();
+  // With a standby, every id is made durable at once. If the standby is lost, a transaction then
+  // fails here, before it takes row locks for a commit that could not succeed.
+  if (!is_gxid_unique(logged.gxid) || is_standby_required()) make_gxid_durable(logged);
+  return logged;
 }
 
 void make_assigned_gxid_unique() {
   const Gxid gxid = U64FromFullTransactionId(GetTopFullTransactionIdIfAny());
-  if (gxid != kInvalidGxid && !is_gxid_unique(gxid)) make_current_gxid_durable();
+  if (gxid != kInvalidGxid && !is_gxid_unique(gxid)) make_gxid_durable(assign_logged_gxid());
 }
 
-void prepare_gxid_for_votes() {
-  if (get_cluster_version() < kGxidBlockVersion) make_current_gxid_durable();
+void make_gxid_durable(LoggedGxid logged) {
+  flush_gxid(logged, [](uint64_t position) {
+    require_replicated(position);
+    return true;
+  });
 }
 
 Gxid try_assign_durable_gxid() {
@@ -142,8 +126,6 @@ Gxid try_assign_durable_gxid() {
   const LoggedGxid logged = is_at_stop_limit() ? log_last_gxid() : assign_logged_gxid();
   return flush_gxid(logged, try_replicate_in_dispatcher) ? logged.gxid : kInvalidGxid;
 }
-
-uint64_t get_durable_gxid_position() { return durable_gxid_position; }
 
 Outcome find_outcome(Gxid gxid) {
   return call_postgres([&] {

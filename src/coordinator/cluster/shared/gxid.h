@@ -32,21 +32,24 @@ std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot);
 // Converts the result of list_snapshot_ids().
 DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids);
 
+struct LoggedGxid {
+  Gxid gxid = kInvalidGxid;
+  // The end of a WAL record with this id or a higher one; 0 if the id was already durable.
+  uint64_t record_end = 0;
+};
+
 // Assigns the current transaction's id, and ensures that it is not assigned again after a crash
 // or a promotion. That needs a flush only at the start of a block (gxid_block.h).
-Gxid assign_unique_gxid();
+LoggedGxid assign_unique_gxid();
 // The same for an id that the transaction already has, if any, before a client can learn it.
 void make_assigned_gxid_unique();
-// Precedes a node's vote, which stores the id. Before kGxidBlockVersion, a coordinator takes an id
-// that is not in its WAL for evidence of an old disk, so the id must be durable.
-void prepare_gxid_for_votes();
+// Ensures that a WAL record with this id or a higher one survives a crash and a promotion. This
+// often needs no flush, because a concurrent commit has already flushed the record.
+void make_gxid_durable(LoggedGxid logged);
 // Assigns the current transaction's id and makes it durable, for the dispatcher. Returns
 // kInvalidGxid if the standby does not confirm the id. At PostgreSQL's stop limit, which VACUUM can
 // end only while the dispatcher runs, uses the last assigned id instead.
 Gxid try_assign_durable_gxid();
-// For any thread of the dispatcher. Returns the end of the last record that the previous function
-// has made durable, or 0. It follows all earlier commits, and is safe to tell a data node.
-uint64_t get_durable_gxid_position();
 // Inserts a WAL record without content into the current transaction, and returns its end.
 uint64_t insert_empty_wal_record();
 

@@ -2,14 +2,11 @@
 
 // Transaction ids form blocks of a few hundred, and the end of recovery skips the rest of the
 // current block. Once one id of a block is durable, no id of it is assigned twice, so a transaction
-// need not flush its own id.
+// need not flush its own id before its first write.
 
 #include "transaction/snapshot.h"
 
 namespace mpp {
-
-// From this cluster version on, a data node may know any id of the last durable block.
-inline constexpr uint32_t kGxidBlockVersion = 8;
 
 // Returns the first id after the block of `gxid`.
 Gxid get_gxid_block_end(Gxid gxid);
