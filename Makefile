@@ -6,7 +6,7 @@ export TSAN_OPTIONS := suppressions='$(CURDIR)/tools/tsan_suppressions.txt'
 
 CORE_COUNT := $(shell nproc)
 # Each pytest process runs whole clusters. A sanitized one needs about twice the processor time.
-PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 24 : $(CORE_COUNT) * 3 / 4 )))
+PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 16 : $(CORE_COUNT) / 2 )))
 SANITIZED_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 2 : $(CORE_COUNT) > 32 ? 8 : $(CORE_COUNT) / 4 )))
 VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
 PACKAGE := pg_mpp-$(VERSION)
@@ -40,7 +40,7 @@ environment:
 # A file system in memory with 10 GB free, for the tests that also run on a disk.
 MEMORY_DIRECTORY ?= /dev/shm
 test: export SANITIZED_SUBSET = --quick
-test-full: export SANITIZED_JOBS = $(shell echo $$(( $(PYTEST_JOBS) * 2 / 3 )))
+test-full: export SANITIZED_JOBS = $(PYTEST_JOBS)
 test test-full: build
 	@python tools/run_checks.py $(MEMORY_DIRECTORY)
 
