@@ -41,6 +41,17 @@ def start_with_one_voter(hosts, history):
     hosts.wait_for_attachment()
 
 
+def start_standby(hosts):
+    """The coordinator shows the standby as attached even while that is starting."""
+    start_nodes(hosts, [hosts.standby])
+    query = "SELECT 1 FROM pg_database"
+    wait_until(lambda: hosts.execute(query, hosts.standby), ignored_errors=(psycopg.Error,))
+    # A commit succeeds only once the standby streams.
+    commit = "COMMENT ON SCHEMA public IS 'standby started'"
+    wait_until(lambda: hosts.execute(commit) == [], ignored_errors=(psycopg.Error,))
+    hosts.wait_for_attachment()
+
+
 @contextmanager
 def miss_election(hosts, paused_server, is_informed_node_up, has_config_file=True):
     """The body makes the partner win. That one commits with two nodes, and is killed."""
@@ -95,10 +106,7 @@ def test_promotion_loses_no_commit(hosts, is_informed_node_up):
     # The standby starts with the file of the coming growth, and catches up.
     hosts.set_data_nodes(2)
     hosts.standby.kill()
-    start_nodes(hosts, [hosts.standby])
-    # The coordinator shows the standby as attached even while that is starting.
-    wait_until(lambda: hosts.execute("TABLE notes", hosts.standby), ignored_errors=(psycopg.Error,))
-    hosts.wait_for_attachment()
+    start_standby(hosts)
     miss_detachment(hosts, is_informed_node_up)
     assert_standby_is_not_promoted(hosts, has_config_file=False)
 
@@ -154,8 +162,7 @@ def test_outdated_list_of_a_voter_blocks_no_promotion(hosts):
     hosts.run("resize", hosts.coordinator)
     for node in (removed_node, hosts.standby):
         node.kill()
-    start_nodes(hosts, [hosts.standby])
-    hosts.wait_for_attachment()
+    start_standby(hosts)
     hosts.execute("UPDATE accounts SET balance = 7")
     hosts.wait_for_replay()
     hosts.wait_for_state("attached", hosts.standby)
