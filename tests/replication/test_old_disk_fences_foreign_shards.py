@@ -48,6 +48,9 @@ def test_forced_recovery_still_uses_an_unread_disk_from_before_a_split(start_clu
     run_command(cluster, "start", "--node", restored_node.name, "--timeout=3")
     expected_rows = [(shard_id, "needs acceptance") for shard_id in sorted(shard_ids)]
     wait_until(lambda: sorted(cluster.execute(LOST_SHARDS)) == expected_rows)
+    # The shards are also lost while that node is still starting, and --force would give it up.
+    query = f"SELECT state FROM mpp.nodes WHERE name = '{restored_node.name}'"
+    wait_until(lambda: cluster.fetch_value(query) == "refused")
     repeat_acceptance(cluster, "--force")
     assert cluster.fetch_value("SELECT sum(amount) FROM facts") == ROW_COUNT
 
